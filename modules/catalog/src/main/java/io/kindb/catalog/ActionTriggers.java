@@ -33,7 +33,10 @@ public final class ActionTriggers {
    * @param usesUtc whether a step's {@code timestamp} values, which are in UTC, suit the session
    */
   public static SortedSet<Integer> listTriggeredTableIds(
-      TableSchema table, @Nullable Set<Integer> assignedColumnIds, boolean usesUtc) {
+      Catalog catalog,
+      TableSchema table,
+      @Nullable Set<Integer> assignedColumnIds,
+      boolean usesUtc) {
     var tableIds = new TreeSet<Integer>();
     if (!table.belongsToSchemaWithTriggers()) {
       return tableIds;
@@ -58,7 +61,7 @@ public final class ActionTriggers {
                 trigger ->
                     !cause.isDelete
                         || effect.isDelete
-                        || !canRunInStep(effect.table.getTable(), trigger, usesUtc))) {
+                        || !canRunInStep(catalog, effect.table.getTable(), trigger, usesUtc))) {
           tableIds.add(effect.table.getId());
         }
         if (seenChanges.add(effect)) {
@@ -73,7 +76,8 @@ public final class ActionTriggers {
   static void assignTimestamps(Edge edge, @Nullable Object[] values, long wallClockMicros) {
     TableSchema table = edge.getChild();
     streamTriggers(new Change(table, false, Set.copyOf(edge.getForeignKey().nulledColumnIds())))
-        .filter(trigger -> canRunInStep(table.getTable(), trigger, /* usesUtc= */ true))
+        .filter(
+            trigger -> assignsUnconstrainedTimes(table.getTable(), trigger, /* usesUtc= */ true))
         .flatMap(trigger -> trigger.timestampColumnIds().stream())
         .forEach(
             columnId ->
@@ -113,8 +117,26 @@ public final class ActionTriggers {
         .stream();
   }
 
-  /** Returns whether {@code trigger} is a timestamp trigger. */
-  public static boolean canRunInStep(Table table, Trigger trigger, boolean usesUtc) {
+  /** Returns whether the SET NULL of {@code key} on {@code child} fires only timestamp triggers. */
+  public static boolean allowsSetNullStep(Catalog catalog, Table child, ForeignKey key) {
+    return Trigger.selectTriggers(child, Trigger.Event.UPDATE, Set.copyOf(key.nulledColumnIds()))
+        .stream()
+        .allMatch(trigger -> canRunInStep(catalog, child, trigger, /* usesUtc= */ true));
+  }
+
+  /**
+   * Returns whether {@code trigger} is a timestamp trigger. A SET clause replaces the session's
+   * zone.
+   */
+  public static boolean canRunInStep(
+      Catalog catalog, Table table, Trigger trigger, boolean usesUtc) {
+    return assignsUnconstrainedTimes(table, trigger, /* usesUtc= */ false)
+        || (assignsUnconstrainedTimes(table, trigger, usesUtc)
+            && Routine.getRoutine(catalog, trigger.routineId()).settings().stream()
+                .noneMatch("timezone"::equalsIgnoreCase));
+  }
+
+  private static boolean assignsUnconstrainedTimes(Table table, Trigger trigger, boolean usesUtc) {
     return !trigger.timestampColumnIds().isEmpty()
         && trigger.timestampColumnIds().stream()
             .allMatch(columnId -> isUnconstrainedTime(table, columnId, usesUtc));

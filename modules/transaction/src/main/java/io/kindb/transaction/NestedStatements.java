@@ -15,8 +15,17 @@ import org.jspecify.annotations.Nullable;
  * undoes them. At most one operation runs at a time.
  */
 public interface NestedStatements {
-  /** What a referential action did to one row. {@code newRow} is null after a delete. */
-  record ActionChange(TableSchema table, Row oldRow, @Nullable Row newRow) {}
+  /** One referential action that updates a row, which it finds by {@code referenceColumnIds}. */
+  record ActionUpdate(List<Integer> referenceColumnIds, List<Integer> assignedColumnIds) {}
+
+  /**
+   * What the referential actions of one wave did to one row.
+   *
+   * @param newRow null after a delete
+   * @param updates in their order. A delete follows them.
+   */
+  record ActionChange(
+      TableSchema table, Row oldRow, @Nullable Row newRow, List<ActionUpdate> updates) {}
 
   /** Undoes the statements since its creation. */
   interface Savepoint {
@@ -26,11 +35,13 @@ public interface NestedStatements {
     void release();
   }
 
-  /** Returns whether a statement has run, so that the attempt's own reads may be outdated. */
-  boolean hasRunStatement();
-
-  /** Runs {@code body}, after it has applied the attempt's writes if they could concern it. */
-  <T> Promise<T> executeStatement(StatementBody<T> body, TableAccess access);
+  /**
+   * Runs {@code body}, after it has applied the attempt's writes if they could concern it.
+   *
+   * @param tableIds the tables that it may access, also through its functions and triggers
+   */
+  <T> Promise<T> executeStatement(
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds);
 
   /**
    * Buffers and checks the attempt's writes so far. Yields, in their order, the changes that
@@ -47,6 +58,9 @@ public interface NestedStatements {
    */
   BooleanSupplier createWriteCheck();
 
-  /** Applies the attempt's writes first, since no rollback may undo those. */
-  Promise<Savepoint> createSavepoint();
+  /**
+   * No rollback may undo the attempt's writes. So they are applied first if they concern {@code
+   * tableIds}, which the statements until the savepoint's release may access.
+   */
+  Promise<Savepoint> createSavepoint(Set<Integer> tableIds);
 }

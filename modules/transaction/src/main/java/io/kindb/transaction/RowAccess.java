@@ -5,6 +5,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,13 @@ public interface RowAccess {
 
   /** Returns null unless the statement belongs to a transaction block. */
   @Nullable NestedStatements findNestedStatements();
+
+  /**
+   * Runs a query of a function with a snapshot of its own, in or outside a block. Neither it nor
+   * this attempt may write or lock. It may read {@code tableIds}.
+   */
+  <T> Promise<T> executeQuery(
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds);
 
   /**
    * Returns whether the statement should call {@link RowLocks#lockRows} for the rows that it

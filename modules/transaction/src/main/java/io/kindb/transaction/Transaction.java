@@ -37,6 +37,12 @@ public interface Transaction {
   SchemaStaging getSchemaStaging();
 
   /**
+   * Declares that the next statement is the first, and that the client has sent it in autocommit.
+   * It then runs again after a deadlock or a loss of its locks.
+   */
+  void allowRestart();
+
+  /**
    * Makes all statements run under the catalog version of the snapshot, which is not {@linkplain
    * Catalog#transitional transitional}. The transaction must be REPEATABLE READ, must not have run
    * a statement, and must not write.

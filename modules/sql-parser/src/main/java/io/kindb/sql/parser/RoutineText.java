@@ -16,6 +16,7 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
  *
  * @param readsTables whether it may have a FROM clause
  * @param hasEffects whether it may write or lock rows, take an advisory lock, or run dynamic SQL
+ * @param isDynamic whether it may run dynamic SQL
  * @param usesSessionState whether it may change a setting, or use a sequence
  * @param calledNames the names that precede a parenthesis
  * @param words includes all its names
@@ -23,6 +24,7 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 public record RoutineText(
     boolean readsTables,
     boolean hasEffects,
+    boolean isDynamic,
     boolean usesSessionState,
     SortedSet<String> calledNames,
     SortedSet<String> words) {
@@ -71,6 +73,7 @@ public record RoutineText(
     return new RoutineText(
         readsTables,
         hasEffects,
+        words.contains("execute"),
         SESSION_WORDS.stream().anyMatch(words::contains),
         calledNames,
         words);

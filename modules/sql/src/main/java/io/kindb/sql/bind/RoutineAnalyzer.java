@@ -1,41 +1,61 @@
 package io.kindb.sql.bind;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Routine.Access;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.View;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.parser.RoutineText;
+import io.kindb.transaction.TableAccess;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the {@link RoutineEffects} of a function from the tokens of all that it can reach. A name
- * stands for the functions and views of every schema, since the search path can change.
+ * Derives the {@link RoutineEffects} of a statement's functions from the tokens of all that they
+ * can reach. A name stands for the objects of every schema, since the search path can change.
  */
 final class RoutineAnalyzer {
+  /** Bounds the time of one statement's analysis. Beyond it, a function may do anything. */
+  private static final int MAX_SCANNED_LENGTH = 1 << 20;
+
   private record Visit(int objectId, boolean isBelowVolatile) {}
 
   private record Source(String text, boolean isBelowVolatile, boolean hasSetClause) {}
 
+  private final Schema schema;
   private final Catalog catalog;
   private final Set<Visit> visits = new HashSet<>();
   private final ArrayDeque<Source> pendingSources = new ArrayDeque<>();
+  private long scannedLength;
 
-  private RoutineAnalyzer(Catalog catalog) {
+  /** {@code catalog} is the part of {@code schema} that belongs to the session's database. */
+  RoutineAnalyzer(Schema schema, Catalog catalog) {
+    this.schema = schema;
     this.catalog = catalog;
   }
 
-  static RoutineEffects computeEffects(Routine routine, Catalog catalog) {
-    var analyzer = new RoutineAnalyzer(catalog);
-    analyzer.addRoutine(routine, /* isBelowVolatile= */ false);
+  RoutineEffects computeEffects(Routine routine) {
+    visits.clear();
+    pendingSources.clear();
+    addRoutine(routine, /* isBelowVolatile= */ false);
     RoutineEffects effects = RoutineEffects.NONE;
-    // A volatile function that writes implies everything else.
-    while (!analyzer.pendingSources.isEmpty() && effects.volatileAccess() != Access.EFFECTS) {
-      effects = effects.combine(analyzer.scanSource(analyzer.pendingSources.remove()));
+    while (!pendingSources.isEmpty()) {
+      scannedLength += pendingSources.getFirst().text.length();
+      if (scannedLength > MAX_SCANNED_LENGTH) {
+        return RoutineEffects.ANY;
+      }
+      effects = effects.combine(scanSource(pendingSources.remove()));
     }
     return effects;
   }
@@ -43,15 +63,16 @@ final class RoutineAnalyzer {
   private void addRoutine(Routine routine, boolean isBelowVolatile) {
     boolean isVolatile = isBelowVolatile || routine.isVolatile();
     if (visits.add(new Visit(routine.id(), isVolatile))) {
-      String defaults =
-          routine.parameters().stream()
-              .map(Routine.Parameter::defaultExpression)
-              .filter(Objects::nonNull)
-              .collect(Collectors.joining("\n"));
       pendingSources.add(new Source(routine.body(), isVolatile, !routine.settings().isEmpty()));
-      if (!defaults.isEmpty()) {
-        pendingSources.add(new Source(defaults, isBelowVolatile, /* hasSetClause= */ false));
-      }
+      addDefaults(
+          routine.parameters().stream().map(Routine.Parameter::defaultExpression), isBelowVolatile);
+    }
+  }
+
+  private void addDefaults(Stream<@Nullable String> expressions, boolean isBelowVolatile) {
+    String text = expressions.filter(Objects::nonNull).collect(Collectors.joining("\n"));
+    if (!text.isEmpty()) {
+      pendingSources.add(new Source(text, isBelowVolatile, /* hasSetClause= */ false));
     }
   }
 
@@ -61,20 +82,61 @@ final class RoutineAnalyzer {
         .streamObjects(Routine.class)
         .filter(routine -> text.calledNames().contains(routine.name()))
         .forEach(routine -> addRoutine(routine, source.isBelowVolatile));
+    Access access =
+        text.hasEffects() ? Access.EFFECTS : text.readsTables() ? Access.READS : Access.NONE;
+    Set<Integer> tableIds = access == Access.NONE ? Set.of() : addRelations(source, text);
+    return new RoutineEffects(
+        access,
+        source.isBelowVolatile ? access : Access.NONE,
+        source.hasSetClause || text.usesSessionState(),
+        text.isDynamic() ? null : tableIds);
+  }
+
+  /** Returns the tables that {@code text} may access itself, or through referential actions. */
+  private Set<Integer> addRelations(Source source, RoutineText text) {
     catalog
         .streamObjects(View.class)
-        .filter(view -> text.readsTables() && text.words().contains(view.name()))
+        .filter(view -> text.words().contains(view.name()))
         .filter(view -> visits.add(new Visit(view.id(), source.isBelowVolatile)))
         .forEach(
             view ->
                 pendingSources.add(
                     new Source(
                         view.definition(), source.isBelowVolatile, /* hasSetClause= */ false)));
-    Access access =
-        text.hasEffects() ? Access.EFFECTS : text.readsTables() ? Access.READS : Access.NONE;
-    return new RoutineEffects(
-        access,
-        source.isBelowVolatile ? access : Access.NONE,
-        source.hasSetClause || text.usesSessionState());
+    var tableIds = new HashSet<Integer>();
+    for (Table table : catalog.tables()) {
+      if (text.words().contains(table.name())) {
+        tableIds.add(table.id());
+        if (text.hasEffects() && source.isBelowVolatile) {
+          tableIds.addAll(addWrittenTable(schema.getTable(table.id())));
+        }
+      }
+    }
+    return tableIds;
+  }
+
+  /**
+   * Adds the defaults and triggers that a write may run, and returns the tables that it reaches.
+   */
+  private Set<Integer> addWrittenTable(TableSchema table) {
+    var tableIds = new TreeSet<Integer>();
+    for (TableAccess.Kind kind : List.of(TableAccess.Kind.UPDATE, TableAccess.Kind.DELETE)) {
+      tableIds.addAll(
+          new TableAccess(List.of(table), new TableAccess.Modification(kind, table, _ -> true))
+              .listReachableTableIds());
+    }
+    if (visits.add(new Visit(table.getId(), /* isBelowVolatile= */ true))) {
+      addDefaults(
+          table.getTable().columns().stream().map(Column::findEffectiveDefault),
+          /* isBelowVolatile= */ true);
+      tableIds.stream()
+          .flatMap(tableId -> schema.getTable(tableId).getTable().triggers().stream())
+          .forEach(
+              trigger ->
+                  addRoutine(
+                      Routine.getRoutine(catalog, trigger.routineId()),
+                      /* isBelowVolatile= */ true));
+    }
+    return tableIds;
   }
 }

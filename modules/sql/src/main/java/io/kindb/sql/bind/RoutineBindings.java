@@ -3,6 +3,7 @@ package io.kindb.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.ActionTriggers;
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
@@ -40,6 +41,7 @@ public final class RoutineBindings {
   private boolean isUsed;
   private boolean firesLateTriggers;
   private boolean ordersRows;
+  private @Nullable RoutineAnalyzer analyzer;
   private RoutineEffects effects = RoutineEffects.NONE;
   private final Map<Integer, RoutineEffects> effectsByRoutineId = new HashMap<>(0);
 
@@ -59,7 +61,8 @@ public final class RoutineBindings {
   public @Nullable RoutineUse findUse(boolean isWrite) {
     return isUsed
         ? new RoutineUse(
-            effects.access(),
+            effects,
+            Map.copyOf(effectsByRoutineId),
             firesLateTriggers
                 || effects.volatileAccess() == Routine.Access.EFFECTS
                 || (isWrite && effects.volatileAccess() == Routine.Access.READS),
@@ -131,13 +134,24 @@ public final class RoutineBindings {
       firesLateTriggers |= !trigger.isBefore();
     }
     Set<Integer> columnIds = event == Trigger.Event.DELETE ? null : assignedColumnIds;
+    Catalog catalog = context.getCatalog();
     boolean hasActions =
-        !ActionTriggers.listTriggeredTableIds(table, columnIds, /* usesUtc= */ false).isEmpty();
+        !ActionTriggers.listTriggeredTableIds(catalog, table, columnIds, /* usesUtc= */ false)
+            .isEmpty();
     // The other actions depend on the session's time zone, and ask for a block when they run.
-    firesLateTriggers |=
+    for (int tableId :
         hasActions
-            && !ActionTriggers.listTriggeredTableIds(table, columnIds, /* usesUtc= */ true)
-                .isEmpty();
+            ? ActionTriggers.listTriggeredTableIds(catalog, table, columnIds, /* usesUtc= */ true)
+            : Set.<Integer>of()) {
+      firesLateTriggers = true;
+      context
+          .getSchema()
+          .getTable(tableId)
+          .getTable()
+          .triggers()
+          .forEach(trigger -> analyzeRoutine(Routine.getRoutine(catalog, trigger.routineId())));
+    }
+
     isUsed |= hasActions;
     return hasActions || !triggers.isEmpty();
   }
@@ -158,12 +172,24 @@ public final class RoutineBindings {
                     && call.effects().volatileAccess() != Routine.Access.NONE);
   }
 
-  private RoutineEffects recordRoutine(Routine routine) {
+  private RoutineAnalyzer getAnalyzer() {
+    if (analyzer == null) {
+      analyzer = new RoutineAnalyzer(context.getSchema(), context.getCatalog());
+    }
+    return analyzer;
+  }
+
+  private RoutineEffects analyzeRoutine(Routine routine) {
     RoutineEffects routineEffects =
         effectsByRoutineId.computeIfAbsent(
-            routine.id(), _ -> RoutineAnalyzer.computeEffects(routine, context.getCatalog()));
+            routine.id(), _ -> getAnalyzer().computeEffects(routine));
     isUsed = true;
     effects = effects.combine(routineEffects);
+    return routineEffects;
+  }
+
+  private RoutineEffects recordRoutine(Routine routine) {
+    RoutineEffects routineEffects = analyzeRoutine(routine);
     if (!routine.isVolatile() && routineEffects.access() != Routine.Access.NONE) {
       context.recordUnlockedRead(List.of());
     }

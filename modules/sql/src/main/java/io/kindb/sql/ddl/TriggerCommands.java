@@ -89,14 +89,15 @@ record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineRe
     }
   }
 
-  private static boolean movesActionIntoTransaction(ForeignKey key, Table table, Trigger trigger) {
+  private boolean movesActionIntoTransaction(ForeignKey key, Table table, Trigger trigger) {
     return key.onDelete() == ReferentialAction.CASCADE
         ? Trigger.selectTriggers(table, Trigger.Event.DELETE, Set.of()).contains(trigger)
         : key.onDelete() == ReferentialAction.SET_NULL
             && Trigger.selectTriggers(
                     table, Trigger.Event.UPDATE, Set.copyOf(key.nulledColumnIds()))
                 .contains(trigger)
-            && !ActionTriggers.canRunInStep(table, trigger, /* usesUtc= */ true);
+            && !ActionTriggers.canRunInStep(
+                draft.getCatalog(), table, trigger, /* usesUtc= */ true);
   }
 
   private static Trigger.Timing selectTiming(RoutineCommand.Firing firing) {

@@ -128,7 +128,7 @@ public final class Frame extends FrameMemory {
   }
 
   @Override
-  SessionInputs getInputs() {
+  public SessionInputs getInputs() {
     return execution.getInputs();
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
+import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,9 @@ public interface RoutineRunner {
 
   /** Leaves the deferred triggers of {@code firing} to the commit, and returns the others. */
   List<Trigger> deferTriggers(Frame frame, Firing firing);
+
+  /** Returns the session's current settings, for a nested statement. */
+  StatementSettings createStatementSettings();
 
   /** Binds the constraints of a table that the plan does not name. */
   RowConstraints bindConstraints(Frame frame, TableSchema table);

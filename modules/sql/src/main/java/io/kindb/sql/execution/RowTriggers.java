@@ -52,7 +52,7 @@ final class RowTriggers {
     return !usesRoutines(frame)
             || (table.getTable().triggers().isEmpty()
                 && ActionTriggers.listTriggeredTableIds(
-                        table, constraints.assignedColumnIds(), false)
+                        frame.getCatalog(), table, constraints.assignedColumnIds(), false)
                     .isEmpty())
         ? null
         : new RowTriggers(frame, table, constraints.assignedColumnIds());
@@ -66,7 +66,10 @@ final class RowTriggers {
     var triggers = new RowTriggers(frame, table, Set.of());
     triggers.routines.watchActions(
         ActionTriggers.listTriggeredTableIds(
-            table, null, frame.getTimeZone().normalized().equals(ZoneOffset.UTC)));
+            frame.getCatalog(),
+            table,
+            null,
+            frame.getTimeZone().normalized().equals(ZoneOffset.UTC)));
     return triggers.getTriggers(Trigger.Event.DELETE).isEmpty() ? null : triggers;
   }
 
@@ -178,7 +181,8 @@ final class RowTriggers {
         if (!Objects.deepEquals(oldValues[columnId], newValues[columnId])
             && changedKeyColumnIds.add(columnId)) {
           routines.watchActions(
-              ActionTriggers.listTriggeredTableIds(table, Set.of(columnId), false));
+              ActionTriggers.listTriggeredTableIds(
+                  frame.getCatalog(), table, Set.of(columnId), false));
         }
       }
     }

@@ -2,30 +2,15 @@ package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Routine;
-import io.kindb.catalog.Row;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
-import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
-import io.kindb.transaction.NestedStatements.ActionChange;
-import io.kindb.transaction.RowAccess;
-import io.kindb.transaction.RowToLock;
-import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * its writes.
  */
 final class StatementRoutines {
-  /** What BEFORE triggers have made of a row that an action has updated already. */
-  private record Correction(TableSchema table, Row row, @Nullable Object[] values) {}
 
   private final Frame frame;
   private final RoutineRunner runner;
@@ -136,13 +119,9 @@ final class StatementRoutines {
     if (afterFirings.isEmpty() && !watchesActions) {
       return Promise.done();
     }
-    var corrections = new ArrayList<Correction>();
     return lastCall
         .then(_ -> frame.getNestedStatements().applyWrites())
-        .then(
-            changes ->
-                Batches.forEachSerially(changes, change -> fireForAction(change, corrections)))
-        .then(_ -> applyCorrections(corrections))
+        .then(new ActionFirings(frame, this, runner)::fireTriggers)
         .then(
             _ ->
                 Batches.forEachSerially(
@@ -152,135 +131,5 @@ final class StatementRoutines {
                             runner.deferTriggers(frame, firing),
                             trigger ->
                                 runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE))));
-  }
-
-  /** The action has happened, so its BEFORE triggers fire late. What would show that is refused. */
-  private Promise<Unit> fireForAction(ActionChange change, List<Correction> corrections) {
-    TableSchema table = change.table();
-    Row newRow = change.newRow();
-    @Nullable Object[] oldValues = change.oldRow().values();
-    Trigger.Event event = newRow == null ? Trigger.Event.DELETE : Trigger.Event.UPDATE;
-    Set<Integer> changedColumnIds =
-        newRow == null
-            ? Set.of()
-            : IntStream.range(0, oldValues.length)
-                .filter(id -> !Objects.deepEquals(oldValues[id], newRow.values()[id]))
-                .boxed()
-                .collect(Collectors.toSet());
-    List<Trigger> triggers = Trigger.selectTriggers(table.getTable(), event, changedColumnIds);
-
-    for (Trigger trigger : triggers) {
-      if (newRow == null
-          && trigger.isBefore()
-          && Routine.getRoutine(frame.getCatalog(), trigger.routineId())
-                  .computeAccess(frame.getCatalog())
-              != Routine.Access.NONE) {
-        throw SqlException.createUnsupported(
-                "a cascade to the BEFORE DELETE trigger \"%s\", which reads or writes tables,"
-                    .formatted(trigger.name()))
-            .withField(
-                SqlException.Field.HINT,
-                "Delete the rows of \"%s\" first, or use an AFTER trigger."
-                    .formatted(table.getTable().name()));
-      }
-    }
-    var firing =
-        new Firing(table, triggers, event, oldValues, newRow == null ? null : newRow.values());
-    return fireBefore(firing)
-        .then(
-            result -> {
-              @Nullable Object[] values =
-                  result.orElseThrow(() -> createRefusal(table, "skips a row"));
-              if (newRow != null && !Arrays.deepEquals(values, newRow.values())) {
-                corrections.add(new Correction(table, newRow, values));
-              }
-              return queueAfter(
-                  newRow == null
-                      ? firing
-                      : firing.withResult(table.getGeneratedValues().recomputeValues(values)));
-            });
-  }
-
-  private static SqlException createRefusal(TableSchema table, String behavior) {
-    return SqlException.createUnsupported(
-        "a trigger on \"%s\" that %s during a referential action"
-            .formatted(table.getTable().name(), behavior));
-  }
-
-  private Promise<Unit> applyCorrections(List<Correction> corrections) {
-    var correctionsByTable = new LinkedHashMap<TableSchema, List<Correction>>();
-    corrections.forEach(
-        correction ->
-            correctionsByTable
-                .computeIfAbsent(correction.table, _ -> new ArrayList<>())
-                .add(correction));
-    return Batches.forEachSerially(
-        List.copyOf(correctionsByTable.values()),
-        group -> {
-          RowConstraints constraints = runner.bindConstraints(frame, group.getFirst().table);
-          var access = new TableAccess(List.of(constraints.table()), null);
-          return frame
-              .getNestedStatements()
-              .executeStatement(rows -> correctRows(rows, constraints, group), access);
-        });
-  }
-
-  /**
-   * Later actions may have changed or deleted the rows, so only the triggers' assignments are
-   * applied.
-   */
-  private Promise<Unit> correctRows(
-      RowAccess rows, RowConstraints constraints, List<Correction> corrections) {
-    TableSchema table = constraints.table();
-    if (!rows.getSchema().equals(frame.getRowAccess().getSchema())) {
-      return Promise.done(); // The enclosing statement runs again.
-    }
-    List<@Nullable Object[]> keys =
-        corrections.stream()
-            .<@Nullable Object[]>map(
-                correction ->
-                    table.getTable().primaryKeyColumnIds().stream()
-                        .map(id -> correction.row.values()[id])
-                        .toArray())
-            .toList();
-    return rows.getReads()
-        .getRows(table, keys)
-        .map(
-            currentRows -> {
-              var merged = new TreeMap<byte[], Correction>(Bytes.ORDER);
-              for (int index = 0; index < keys.size(); index++) {
-                Row current = currentRows.get(index);
-                if (current != null) {
-                  copyAssignments(
-                      corrections.get(index),
-                      merged.computeIfAbsent(
-                              current.key(),
-                              _ -> new Correction(table, current, current.values().clone()))
-                          .values);
-                }
-              }
-              merged
-                  .values()
-                  .forEach(
-                      correction ->
-                          rows.getWrites()
-                              .updateRow(
-                                  table,
-                                  correction.row,
-                                  constraints.validateTriggeredRow(
-                                      frame, correction.row.values(), correction.values)));
-              return Unit.VALUE;
-            });
-  }
-
-  private static void copyAssignments(Correction correction, @Nullable Object[] target) {
-    for (int columnId = 0; columnId < target.length; columnId++) {
-      if (!Objects.deepEquals(correction.values[columnId], correction.row.values()[columnId])) {
-        if (RowToLock.hasUniqueColumn(correction.table, Integer.valueOf(columnId)::equals)) {
-          throw createRefusal(correction.table, "changes a key");
-        }
-        target[columnId] = correction.values[columnId];
-      }
-    }
   }
 }

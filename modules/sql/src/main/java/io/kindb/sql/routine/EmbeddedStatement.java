@@ -20,28 +20,33 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement of a function, with its plans. It belongs to one event loop. */
 public final class EmbeddedStatement {
-  /** A trigger function has other variables for each of its tables. */
-  private static final int MAX_PLAN_COUNT = 32;
+  private static final int PLAN_BYTES = 2048;
+  private static final int PLAN_BYTES_PER_CHARACTER = 16;
 
   /**
    * A name that the binder has looked up, with the type that it had, or null if it was no variable.
    */
-  private record Lookup(@Nullable String label, String name, @Nullable SqlType type) {}
+  record Lookup(@Nullable String label, String name, @Nullable SqlType type) {}
 
-  private record Variant(NameScope scope, Plan plan, List<Lookup> lookups) {}
+  record Variant(NameScope scope, Plan plan, List<Lookup> lookups) {}
 
   /** A plan with the values of its parameters. */
   public record BoundPlan(Plan plan, @Nullable Object[] parameters) {}
 
   private final Statement statement;
-  private final List<Variant> variants = new ArrayList<>(1);
+  private final long planBytes;
+  private final PlanCache plans;
 
-  EmbeddedStatement(Statement statement) {
+  private EmbeddedStatement(Statement statement, int textLength, PlanCache plans) {
     this.statement = statement;
+    this.plans = plans;
+    planBytes = PLAN_BYTES + (long) PLAN_BYTES_PER_CHARACTER * textLength;
   }
 
-  static List<EmbeddedStatement> parseStatements(String sql) {
-    return ProcedureParser.parseStatements(sql).stream().map(EmbeddedStatement::new).toList();
+  static List<EmbeddedStatement> parseStatements(String sql, PlanCache plans) {
+    return ProcedureParser.parseStatements(sql).stream()
+        .map(tree -> new EmbeddedStatement(tree, sql.length(), plans))
+        .toList();
   }
 
   public Statement getStatement() {
@@ -50,17 +55,14 @@ public final class EmbeddedStatement {
 
   public BoundPlan bindPlan(
       Planner planner, NameScope scope, Supplier<Schema> schemaSupplier, VariableScope variables) {
-    for (Variant variant : variants) {
+    for (Variant variant : plans.listVariants(this)) {
       @Nullable Object[] parameters =
           variant.scope.equals(scope) ? readParameters(variant, variables) : null;
-      if (parameters != null) {
-        if (variant.plan.isValid(schemaSupplier)) {
-          return new BoundPlan(variant.plan, parameters);
-        }
-        variants.remove(variant);
-        break;
+      if (parameters != null && variant.plan.isValid(schemaSupplier)) {
+        return new BoundPlan(variant.plan, parameters);
       }
     }
+
     var lookups = new ArrayList<Lookup>();
     var variant =
         new Variant(
@@ -68,10 +70,8 @@ public final class EmbeddedStatement {
             planner.planStatement(
                 statement, recordLookups(variables, lookups), scope, schemaSupplier),
             lookups);
-    if (variants.size() == MAX_PLAN_COUNT) {
-      variants.removeFirst();
-    }
-    variants.add(variant);
+    plans.addVariant(this, variant, planBytes);
+
     return new BoundPlan(variant.plan, requireNonNull(readParameters(variant, variables)));
   }
 

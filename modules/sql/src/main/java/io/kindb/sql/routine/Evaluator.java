@@ -69,7 +69,7 @@ final class Evaluator {
           Variable.create(
               "$" + (index + 1), arguments.get(index).type, arguments.get(index).value));
     }
-    return runAll(EmbeddedStatement.parseStatements(text), parameters, request);
+    return runAll(EmbeddedStatement.parseStatements(text, new PlanCache()), parameters, request);
   }
 
   /** Yields the result of the last of {@code statements}. */

@@ -10,7 +10,10 @@ final class Program {
   private final IdentityHashMap<Procedure.Sql, EmbeddedStatement> statementsBySql =
       new IdentityHashMap<>();
 
-  Program(String text, boolean isSql) {
+  private final PlanCache plans;
+
+  Program(String text, boolean isSql, PlanCache plans) {
+    this.plans = plans;
     body = ProcedureParser.parseBody(text, isSql);
     body.conditions().forEach(RaisedException::resolveCode);
   }
@@ -21,6 +24,6 @@ final class Program {
 
   EmbeddedStatement getStatement(Procedure.Sql sql) {
     return statementsBySql.computeIfAbsent(
-        sql, _ -> EmbeddedStatement.parseStatements(sql.text()).getFirst());
+        sql, _ -> EmbeddedStatement.parseStatements(sql.text(), plans).getFirst());
   }
 }

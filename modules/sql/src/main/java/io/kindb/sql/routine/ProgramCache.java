@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /** The recently used programs of one event loop. */
 final class ProgramCache {
-  /** A plan may hold a hundred times the size of its text. */
+  /** A syntax tree holds several times the size of its text. */
   private static final int MAX_TOTAL_LENGTH = 2 * ProcedureParser.MAX_TEXT_LENGTH;
 
   /** {@code id} is that of a function, or of the trigger whose condition is {@code text}. */
@@ -18,18 +18,24 @@ final class ProgramCache {
 
   private final LinkedHashMap<Key, Program> programsByKey =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final PlanCache plans = new PlanCache();
   private int totalLength;
+
+  void clearPlans() {
+    plans.clear();
+  }
 
   Program getProgram(Routine routine) {
     return getProgram(
-        new Key(routine.id(), routine.body()), () -> new Program(routine.body(), routine.isSql()));
+        new Key(routine.id(), routine.body()),
+        () -> new Program(routine.body(), routine.isSql(), plans));
   }
 
   Program getCondition(Trigger trigger) {
     String condition = requireNonNull(trigger.condition());
     return getProgram(
         new Key(trigger.id(), condition),
-        () -> new Program("SELECT (%s) IS TRUE".formatted(condition), /* isSql= */ true));
+        () -> new Program("SELECT (%s) IS TRUE".formatted(condition), /* isSql= */ true, plans));
   }
 
   private Program getProgram(Key key, Supplier<Program> parser) {

@@ -30,8 +30,13 @@ public final class Programs {
     this.functions = functions;
   }
 
+  /** Drops the plans, which retain their catalogs. */
+  public void clearPlans() {
+    cache.clearPlans();
+  }
+
   public Promise<Unit> runAnonymousBlock(String body, StatementHost host) {
-    Program program = new Program(body, /* isSql= */ false);
+    Program program = new Program(body, /* isSql= */ false, new PlanCache());
     Evaluator evaluator = createEvaluator(program, host);
     return new Interpreter(evaluator, new FunctionResult(evaluator, null, false, List.of()))
         .runProgram(

@@ -12,6 +12,7 @@ import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.SessionEvaluation;
+import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.plan.Plan;
@@ -131,7 +132,12 @@ final class AnonymousBlockHost extends RoutineHost {
 
   @Override
   RoutineCalls createCalls(Plan plan) {
-    return new RoutineCalls(session, cancellation, requireNonNull(plan.routines()));
+    return new RoutineCalls(session, cancellation, plan);
+  }
+
+  @Override
+  SessionInputs getInputs() {
+    return state;
   }
 
   @Override

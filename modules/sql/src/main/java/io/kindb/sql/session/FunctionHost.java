@@ -10,6 +10,8 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.RoutineCall;
+import io.kindb.sql.execution.RoutineEffects;
+import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.routine.EmbeddedStatement;
@@ -17,15 +19,16 @@ import io.kindb.sql.routine.RowRequest;
 import io.kindb.sql.routine.VariableScope;
 import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
-import io.kindb.transaction.TableAccess;
-import java.util.List;
+import io.kindb.transaction.StatementBody;
+import io.kindb.transaction.StatementSettings;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Runs the statements of one call of a function or trigger.
  *
- * <p>A query shares the caller's snapshot if the function is not volatile, or if nothing in the
- * caller's statement writes or locks. Any other statement is nested, and sees all earlier writes.
+ * <p>A query shares the caller's snapshot if the function is not volatile. Any other statement is
+ * nested, and sees all earlier writes and, under READ COMMITTED, all earlier commits.
  */
 final class FunctionHost extends RoutineHost {
   /** A statement costs about as much as this many rows. */
@@ -35,15 +38,24 @@ final class FunctionHost extends RoutineHost {
   private final Frame frame;
   private final boolean isVolatile;
 
-  /** Whether no other call of the statement overlaps this one. Only such a call can write. */
-  private final boolean isSerial;
+  private final RoutineEffects effects;
 
-  FunctionHost(RoutineCalls caller, Frame frame, boolean isVolatile, boolean isSerial) {
+  FunctionHost(RoutineCalls caller, Frame frame, boolean isVolatile, RoutineEffects effects) {
+
     super(caller.session, caller.cancellation);
     this.caller = caller;
     this.frame = frame;
     this.isVolatile = isVolatile;
-    this.isSerial = isSerial;
+    this.effects = effects;
+  }
+
+  /**
+   * A paused query has the times and settings of its start. One whose calls depend on their order
+   * ends before the session continues, so there only those calls change the settings.
+   */
+  @Override
+  SessionInputs getInputs() {
+    return effects.dependsOnOrder() ? frame.getInputs().refreshSettings() : frame.getInputs();
   }
 
   @Override
@@ -71,7 +83,7 @@ final class FunctionHost extends RoutineHost {
           SqlState.FEATURE_NOT_SUPPORTED,
           plan.command().getOperationName() + " is not allowed in a non-volatile function");
     }
-    if (plan.command().isWrite() && !caller.needsBlock) {
+    if (plan.command().isWrite() && !caller.allowsWrites) {
       throw SqlException.createUnsupported(
           "a write that a non-volatile function reaches through EXECUTE");
     }
@@ -80,21 +92,22 @@ final class FunctionHost extends RoutineHost {
       return runPlan(bound, rows, request);
     }
 
-    NestedStatements nested = frame.getNestedStatements();
-    TableAccess access =
-        plan.routines() == null || plan.routines().access() == Routine.Access.NONE
-            ? plan.describeAccess()
-            : new TableAccess(List.copyOf(rows.getSchema().getTables()), null);
+    Set<Integer> tableIds = plan.describeAccess().listReachableTableIds();
+    if (plan.routines() != null) {
+      tableIds.addAll(plan.routines().effects().listTableIds(rows.getSchema()));
+    }
+    StatementBody<Result> body = createBody(statement, variables, request);
+    StatementSettings settings = caller.createStatementSettings();
     return (plan.hasIrreversibleEffects() ? rows.disableRetry() : Promise.done())
-        .then(_ -> nested.executeStatement(createBody(statement, variables, request), access));
+        .then(
+            _ ->
+                caller.allowsWrites
+                    ? frame.getNestedStatements().executeStatement(settings, body, tableIds)
+                    : rows.executeQuery(settings, body, tableIds));
   }
 
   private boolean needsOwnSnapshot(Plan plan) {
-    // In a block that changes the schema, each access to a table may have to lock it first.
-    return plan.command().isWrite()
-        || (isVolatile
-            && readsSnapshot(plan)
-            && (caller.needsBlock || session.state.getBlock().findStagedSchema() != null));
+    return plan.command().isWrite() || (isVolatile && readsSnapshot(plan));
   }
 
   /** The volatile functions that {@code plan} calls have snapshots of their own. */
@@ -108,13 +121,16 @@ final class FunctionHost extends RoutineHost {
                         && call.effects().access() != Routine.Access.NONE);
   }
 
-  /** Without a block, nothing has been written that a rollback could undo. */
+  /** Only a function that may write needs more than its settings restored. */
   @Override
   public Promise<NestedStatements.Savepoint> createSavepoint() {
     SessionSettings.State settings = session.state.getSettings().getState();
+    NestedStatements nested = frame.getRowAccess().findNestedStatements();
     Promise<Optional<NestedStatements.Savepoint>> created =
-        caller.needsBlock && isSerial
-            ? frame.getNestedStatements().createSavepoint().map(Optional::of)
+        caller.allowsWrites && nested != null && effects.access() == Routine.Access.EFFECTS
+            ? nested
+                .createSavepoint(effects.listTableIds(frame.getRowAccess().getSchema()))
+                .map(Optional::of)
             : Promise.of(Optional.empty());
     return created.map(
         savepoint ->

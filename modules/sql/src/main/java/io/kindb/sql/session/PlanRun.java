@@ -202,8 +202,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             this,
             plan.routines() == null
                 ? null
-                : new RoutineCalls(
-                    state.getRoutines(), interruption.getCancellation(), plan.routines()));
+                : new RoutineCalls(state.getRoutines(), interruption.getCancellation(), plan));
     return plan.hasIrreversibleEffects()
         ? begun.then(_ -> executePlan(plan, invocation))
         : executePlan(plan, invocation);

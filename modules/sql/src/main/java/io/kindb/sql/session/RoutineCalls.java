@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Routine;
@@ -12,10 +14,14 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.RoutineCall;
+import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.RoutineRunner;
 import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.RowConstraints;
+import io.kindb.sql.logical.Command;
+import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -35,19 +41,31 @@ final class RoutineCalls implements RoutineRunner {
   /** The number of calls that enclose the plan. */
   final int depth;
 
-  /** That of the outermost plan. Without it, no nested statement may write or lock. */
-  final boolean needsBlock;
+  /**
+   * Whether the outermost plan keeps its result until its end, so that its writes can be undone.
+   */
+  final boolean allowsWrites;
 
-  private final boolean ordersRows;
+  private final RoutineUse use;
   private final boolean allowsConcurrentCalls;
 
   /** Creates the runner of an outermost plan. */
-  RoutineCalls(SessionRoutines session, Cancellation cancellation, RoutineUse use) {
+  RoutineCalls(SessionRoutines session, Cancellation cancellation, Plan plan) {
+    this(
+        session,
+        cancellation,
+        requireNonNull(plan.routines()),
+        plan.needsBlock()
+            || (plan.command().isWrite() && plan.command() != Command.SELECT_FOR_UPDATE));
+  }
+
+  RoutineCalls(
+      SessionRoutines session, Cancellation cancellation, RoutineUse use, boolean allowsWrites) {
     this.session = session;
     this.cancellation = cancellation;
+    this.use = use;
+    this.allowsWrites = allowsWrites;
     depth = 0;
-    needsBlock = use.needsBlock();
-    ordersRows = use.ordersRows();
     allowsConcurrentCalls = true;
   }
 
@@ -56,15 +74,20 @@ final class RoutineCalls implements RoutineRunner {
     session = caller.session;
     cancellation = caller.cancellation;
     depth = caller.depth + 1;
-    needsBlock = caller.needsBlock;
-    ordersRows = use.ordersRows();
+    allowsWrites = caller.allowsWrites;
+    this.use = use;
     allowsConcurrentCalls =
         caller.allowsConcurrentCalls && !frame.getExecution().hasConcurrentRows();
   }
 
   @Override
   public boolean ordersRows() {
-    return ordersRows;
+    return use.ordersRows();
+  }
+
+  @Override
+  public StatementSettings createStatementSettings() {
+    return session.state.createStatementSettings(cancellation);
   }
 
   @Override
@@ -78,7 +101,6 @@ final class RoutineCalls implements RoutineRunner {
     return runCall(
         frame,
         call.routine(),
-        call.hasSideEffects(),
         host -> {
           for (int index = 0; index < arguments.length; index++) {
             if (call.operands().get(index).createsValue()) {
@@ -94,15 +116,12 @@ final class RoutineCalls implements RoutineRunner {
       Frame frame, Firing firing, Trigger trigger) {
     Routine routine = Routine.getRoutine(frame.getCatalog(), trigger.routineId());
     return runCall(
-        frame,
-        routine,
-        /* isSerial= */ true,
-        host -> session.getPrograms().fireTrigger(firing, trigger, routine, host));
+        frame, routine, host -> session.getPrograms().fireTrigger(firing, trigger, routine, host));
   }
 
   @Override
   public Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger) {
-    var host = new FunctionHost(this, frame, /* isVolatile= */ false, /* isSerial= */ false);
+    var host = new FunctionHost(this, frame, /* isVolatile= */ false, RoutineEffects.NONE);
     return host.recordProgress()
         .then(_ -> session.getPrograms().testCondition(firing, trigger, host))
         .andFinally(host::close);
@@ -126,7 +145,7 @@ final class RoutineCalls implements RoutineRunner {
   }
 
   private <T> Promise<T> runCall(
-      Frame frame, Routine routine, boolean isSerial, Function<FunctionHost, Promise<T>> call) {
+      Frame frame, Routine routine, Function<FunctionHost, Promise<T>> call) {
     if (depth == MAX_DEPTH) {
       throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
           .withField(
@@ -134,7 +153,7 @@ final class RoutineCalls implements RoutineRunner {
               "Functions and triggers can nest at most %d levels deep.".formatted(MAX_DEPTH));
     }
     Catalog catalog = frame.getCatalog();
-    var host = new FunctionHost(this, frame, routine.isVolatile(), isSerial);
+    var host = new FunctionHost(this, frame, routine.isVolatile(), use.getEffects(routine));
     return unwindStack()
         .then(
             _ -> {

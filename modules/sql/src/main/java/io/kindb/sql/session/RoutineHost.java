@@ -11,6 +11,7 @@ import io.kindb.sql.execution.Invocation;
 import io.kindb.sql.execution.Limit;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
+import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
@@ -44,6 +45,8 @@ abstract class RoutineHost implements StatementHost {
   /** Counts the work, in characters, that a statement has done since it last let other work run. */
   abstract void recordWork(long characterCount);
 
+  abstract SessionInputs getInputs();
+
   abstract void acceptNotice(boolean isWarning, SqlException notice);
 
   abstract Promise<Unit> interruptOnCancel(Promise<Unit> wait);
@@ -51,6 +54,8 @@ abstract class RoutineHost implements StatementHost {
   /** Returns the body of a statement of its own for {@code statement}. */
   final StatementBody<Result> createBody(
       EmbeddedStatement statement, VariableScope variables, RowRequest request) {
+    SessionSettings.State settings = session.state.getSettings().getState();
+    Runnable noticeCheckpoint = session.createNoticeCheckpoint();
     return new StatementBody<>() {
       @Override
       public TableAccess describeAccess(Schema schema) {
@@ -59,6 +64,11 @@ abstract class RoutineHost implements StatementHost {
 
       @Override
       public Promise<Result> run(RowAccess rows) {
+        // The functions and triggers of an earlier attempt leave nothing behind.
+        noticeCheckpoint.run();
+        if (!settings.equals(session.state.getSettings().getState())) {
+          session.state.getSettings().restoreState(settings);
+        }
         EmbeddedStatement.BoundPlan bound = bindPlan(statement, variables, rows::getSchema);
         return PlanRun.beginPlan(session.state, bound.plan(), rows)
             .then(_ -> runPlan(bound, rows, request));
@@ -73,7 +83,7 @@ abstract class RoutineHost implements StatementHost {
       throw SqlException.createUnsupported("this utility statement in a function or DO");
     }
     return statement.bindPlan(
-        session.engine.getPlanner(), session.state.getNameScope(), schemaSupplier, variables);
+        session.engine.getPlanner(), getInputs().getNameScope(), schemaSupplier, variables);
   }
 
   final Promise<Result> runPlan(
@@ -91,6 +101,7 @@ abstract class RoutineHost implements StatementHost {
                 cancellation,
                 null,
                 plan.routines() == null ? null : createCalls(plan)));
+    execution.setInputs(getInputs());
     Frame frame = execution.getRootFrame();
     boolean isQuery =
         plan.command() == Command.SELECT || plan.command() == Command.SELECT_FOR_UPDATE;

@@ -1,7 +1,6 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.MemoryRefusals;
-import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.MemoryAccount;
@@ -34,6 +33,7 @@ final class SessionRoutines {
   /** The notices of the current attempt, which a repetition would send again. */
   private final List<Runnable> heldNotices = new ArrayList<>(0);
 
+  private long noticeCount;
   private long heldNoticeLength;
 
   private long callBytes;
@@ -73,6 +73,7 @@ final class SessionRoutines {
             state.sendNotice(
                 isWarning ? SessionClient.Severity.WARNING : SessionClient.Severity.NOTICE,
                 notice));
+    noticeCount++;
     heldNoticeLength += measureNotice(notice);
     if (heldNotices.size() == MAX_HELD_NOTICE_COUNT || heldNoticeLength >= MAX_HELD_NOTICE_LENGTH) {
       sendNotices();
@@ -87,6 +88,16 @@ final class SessionRoutines {
   void sendNotices() {
     heldNotices.forEach(Runnable::run);
     discardNotices();
+  }
+
+  /** Returns an action that discards the notices which are held after this call. */
+  Runnable createNoticeCheckpoint() {
+    long earlierCount = noticeCount;
+    return () -> {
+      for (; noticeCount > earlierCount && !heldNotices.isEmpty(); noticeCount--) {
+        heldNotices.removeLast();
+      }
+    };
   }
 
   void discardNotices() {
@@ -120,11 +131,7 @@ final class SessionRoutines {
   /** As in PostgreSQL, a trigger that has been dropped meanwhile does not fire. */
   private Promise<Unit> fireTriggers(
       List<RoutineRunner.Firing> firings, RowAccess rows, Cancellation cancellation) {
-    var calls =
-        new RoutineCalls(
-            this,
-            cancellation,
-            new RoutineUse(Routine.Access.EFFECTS, /* needsBlock= */ true, /* ordersRows= */ true));
+    var calls = new RoutineCalls(this, cancellation, RoutineUse.ANY, /* allowsWrites= */ true);
     var execution =
         new StatementExecution(
             engine.getServices(),

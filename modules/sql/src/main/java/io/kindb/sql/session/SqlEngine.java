@@ -78,6 +78,7 @@ public final class SqlEngine implements SessionFactory {
     this.schemas = schemas;
     this.planner = planner;
     programs = new Programs(planner.getFunctions());
+    schemas.addInstallListener(() -> services.loop().execute(programs::clearPlans));
     this.ddlExecutor = ddlExecutor;
     cache = new StatementCache(services.loop(), loopCount, planner, schemas);
     idleStatements = new IdleStatements(services.loop().getMemoryBudget());

@@ -16,6 +16,7 @@ import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Plan;
+import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.function.Supplier;
@@ -96,7 +97,12 @@ final class StatementDispatcher {
         .recover(
             failure ->
                 failure instanceof BlockRequiredException && block.isAutocommit()
-                    ? runInBlock(interruption, () -> runPlan(resolver, interruption))
+                    ? runInBlock(
+                        interruption,
+                        () -> {
+                          block.getTransaction().allowRestart();
+                          return runPlan(resolver, interruption);
+                        })
                     : Promise.failed(failure));
   }
 
@@ -108,7 +114,18 @@ final class StatementDispatcher {
             state.getRoutines(),
             interruption,
             statement -> dispatchStatement(statement, resolver, interruption));
-    return Promise.start(() -> engine.getPrograms().runAnonymousBlock(body, host))
+    // Declarations take their types from the node's catalog, outside any statement.
+    Promise<Unit> confirmed =
+        block.findStagedSchema() != null
+            ? Promise.done()
+            : engine
+                .getServices()
+                .database()
+                .executeAutocommit(
+                    state.createStatementSettings(interruption.getCancellation()),
+                    RowAccess::confirmCatalog);
+    return confirmed
+        .then(_ -> engine.getPrograms().runAnonymousBlock(body, host))
         .andFinally(host::close)
         .map(_ -> StatementResult.ofTag("DO"));
   }

@@ -14,6 +14,7 @@ import io.kindb.transaction.buffer.RowDelta;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,18 @@ public final class ConstraintChecker {
         .runPass(deltas, locks::addDelta)
         .then(_ -> locks.tryLockAll())
         .then(locked -> locked ? checkInParallel() : checkSerially(locks));
+  }
+
+  /** As {@link #checkConstraints}, for only the new keys of the rows of {@code tableIds}. */
+  public Promise<Unit> checkNewKeys(Set<Integer> tableIds) {
+    List<RowDelta> selected =
+        deltas.stream().filter(delta -> tableIds.contains(delta.table().getId())).toList();
+    var locks = new WriteLocks(scope, request);
+    return scope
+        .buffer()
+        .runPass(selected, locks::addDelta)
+        .then(_ -> locks.lockOtherKeys())
+        .then(_ -> new UniqueCheck(scope, request, plan).checkDeltas(selected));
   }
 
   private Promise<Unit> checkInParallel() {

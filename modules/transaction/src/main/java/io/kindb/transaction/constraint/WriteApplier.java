@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
@@ -12,6 +13,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.NestedStatements.ActionUpdate;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
@@ -21,9 +23,11 @@ import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +50,19 @@ public final class WriteApplier {
   /**
    * The action of one edge on the children under {@code prefix}.
    *
+   * @param index the position among the actions of its wave
    * @param newParent the parent after an update, or null after a delete
    */
   private record Action(
-      Edge edge, byte[] prefix, Row oldParent, @Nullable Row newParent, boolean expanded) {}
+      int index,
+      Edge edge,
+      byte[] prefix,
+      Row oldParent,
+      @Nullable Row newParent,
+      boolean expanded) {}
 
   /**
-   * A child's values after {@code actionCount} actions of a wave.
+   * A child's values after {@code actions}, which belong to one wave.
    *
    * @param deletingEdge the oldest edge whose action deletes the child, or null
    */
@@ -61,12 +71,13 @@ public final class WriteApplier {
       Row row,
       @Nullable Object[] values,
       @Nullable Edge deletingEdge,
-      int actionCount,
+      List<Action> actions,
       boolean onlySetsNull) {}
 
   private final WriteScope scope;
   private final WriteBuffer buffer;
   private final boolean expandsDeletes;
+  private final int statementNumber;
   private final CascadedBlockerCheck blockerCheck;
   private final ReferenceTracker references = new ReferenceTracker();
   private @Nullable UpdateActions updateActions;
@@ -77,7 +88,9 @@ public final class WriteApplier {
 
   private boolean needsFullExpansion;
 
-  private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
+  private WriteApplier(
+      WriteScope scope, int statementNumber, List<RowWrite> writes, boolean expandsDeletes) {
+    this.statementNumber = statementNumber;
     this.scope = scope;
     this.buffer = scope.buffer();
     this.blockerCheck = new CascadedBlockerCheck(scope);
@@ -91,6 +104,7 @@ public final class WriteApplier {
     var applier =
         new WriteApplier(
             scope,
+            scope.buffer().getStatementCount(),
             writes,
             scope.repeatableView() != null || expandsAllDeletes(writes, scope.timing()));
     return applier
@@ -101,7 +115,7 @@ public final class WriteApplier {
                 return Promise.of(unit);
               }
               scope.buffer().truncate(startSize);
-              return new WriteApplier(scope, writes, true).applyWaves();
+              return new WriteApplier(scope, applier.statementNumber, writes, true).applyWaves();
             });
   }
 
@@ -158,7 +172,7 @@ public final class WriteApplier {
             return Promise.of(false);
           }
           scope.buffer().resumeStatement(deletes.getKey());
-          var applier = new WriteApplier(scope, deletes.getValue(), true);
+          var applier = new WriteApplier(scope, deletes.getKey(), deletes.getValue(), true);
           for (RowWrite.Delete delete :
               cascadedByStatement.getOrDefault(deletes.getKey(), List.of())) {
             applier.blockerCheck.addRow(delete.table(), delete.row());
@@ -223,7 +237,7 @@ public final class WriteApplier {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
         if (prefix != null && scope.timing().getDeleteBehavior(edge).changesChildren()) {
-          actions.add(new Action(edge, prefix, row, null, expanded));
+          actions.add(new Action(actions.size(), edge, prefix, row, null, expanded));
         }
       }
     }
@@ -289,7 +303,7 @@ public final class WriteApplier {
     DeleteBehavior behavior = scope.timing().getUpdateBehavior(edge);
     if (behavior.changesChildren()) {
       byte[] prefix = requireNonNull(edge.computeChildrenPrefix(oldRow.values()));
-      actions.add(new Action(edge, prefix, oldRow, row, true));
+      actions.add(new Action(actions.size(), edge, prefix, oldRow, row, true));
     } else if (behavior == DeleteBehavior.RESTRICT) {
       blockerCheck.addKeyUpdate(edge, oldRow, row);
     }
@@ -358,7 +372,7 @@ public final class WriteApplier {
       Outcome earlier =
           outcomes.getOrDefault(
               child.key(),
-              new Outcome(action.edge.getChild(), child, child.values(), null, 0, true));
+              new Outcome(action.edge.getChild(), child, child.values(), null, List.of(), true));
       if (earlier.row.version() != child.version()) {
         throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
       }
@@ -372,15 +386,14 @@ public final class WriteApplier {
     Edge edge = action.edge;
     Edge deletingEdge = earlier.deletingEdge;
     @Nullable Object[] values = earlier.values;
-    if (action.newParent == null
-        && scope.timing().getDeleteBehavior(edge) == DeleteBehavior.CASCADE) {
+    if (deletesChildren(action)) {
       if (deletingEdge == null || SetNullOrder.precedesAction(edge, depth, deletingEdge, depth)) {
         deletingEdge = edge;
       }
     } else if (deletingEdge == null) {
       values =
           action.newParent == null
-              ? edge.applySetNull(values, buffer.getWallClockMicros())
+              ? applySetNull(edge, values)
               : getUpdateActions().computeValues(edge, action.oldParent, action.newParent, values);
     }
     boolean onlySetsNull =
@@ -388,7 +401,44 @@ public final class WriteApplier {
             && action.newParent == null
             && edge.getDeleteBehavior() == DeleteBehavior.SET_NULL;
     return new Outcome(
-        earlier.table, earlier.row, values, deletingEdge, earlier.actionCount + 1, onlySetsNull);
+        earlier.table,
+        earlier.row,
+        values,
+        deletingEdge,
+        Stream.concat(earlier.actions.stream(), Stream.of(action)).toList(),
+        onlySetsNull);
+  }
+
+  private boolean deletesChildren(Action action) {
+    return action.newParent == null
+        && scope.timing().getDeleteBehavior(action.edge) == DeleteBehavior.CASCADE;
+  }
+
+  /**
+   * A statement that fires the child's triggers also fires its timestamp triggers, in their turn.
+   */
+  private @Nullable Object[] applySetNull(Edge edge, @Nullable Object[] values) {
+    return isLogged(edge.getChild())
+        ? edge.clearReference(values)
+        : edge.applySetNull(values, buffer.getWallClockMicros());
+  }
+
+  private boolean isLogged(TableSchema table) {
+    return scope.actionLog().coversTable(statementNumber, table.getId());
+  }
+
+  private List<ActionUpdate> listUpdates(Outcome outcome) {
+    return outcome.actions.stream()
+        .sorted(Comparator.comparingInt(Action::index))
+        .takeWhile(action -> !deletesChildren(action))
+        .map(
+            action -> {
+              ForeignKey key = action.edge.getForeignKey();
+              return new ActionUpdate(
+                  key.childColumnIds(),
+                  action.newParent == null ? key.nulledColumnIds() : key.childColumnIds());
+            })
+        .toList();
   }
 
   private UpdateActions getUpdateActions() {
@@ -401,10 +451,13 @@ public final class WriteApplier {
   private RowWrite createWrite(Outcome outcome) {
     // The row may have got a reference after the action on that edge had searched its children.
     if (buffer.findChange(outcome.row.key()) == null
-        && outcome.actionCount < references.countActions(outcome.table, outcome.row)) {
+        && outcome.actions.size() < references.countActions(outcome.table, outcome.row)) {
       throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
 
+    if (isLogged(outcome.table)) {
+      scope.actionLog().recordUpdates(outcome.row, listUpdates(outcome));
+    }
     if (outcome.deletingEdge != null) {
       blockerCheck.checkSetNullOrder(outcome.row, outcome.deletingEdge, depth);
       blockerCheck.addRow(outcome.table, outcome.row);

@@ -27,7 +27,8 @@ public record WriteScope(
     @Nullable RepeatableView repeatableView,
     ConstraintTiming timing,
     ConstraintErrors errors,
-    RandomGenerator random) {
+    RandomGenerator random,
+    ActionLog actionLog) {
   /** Returns a scope with an empty buffer that reserves no memory, for checks of stored rows. */
   public static WriteScope createReadOnly(
       Gateway gateway,
@@ -58,7 +59,8 @@ public record WriteScope(
         null,
         ConstraintTiming.DECLARED,
         errors,
-        gateway.loop().getRandom());
+        gateway.loop().getRandom(),
+        ActionLog.NONE);
   }
 
   public RowReader createRowReader() {
@@ -66,6 +68,7 @@ public record WriteScope(
   }
 
   WriteScope withKeys(KeyReader otherKeys) {
-    return new WriteScope(schema, buffer, otherKeys, locks, repeatableView, timing, errors, random);
+    return new WriteScope(
+        schema, buffer, otherKeys, locks, repeatableView, timing, errors, random, actionLog);
   }
 }

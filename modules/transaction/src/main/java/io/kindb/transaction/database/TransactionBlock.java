@@ -59,14 +59,21 @@ final class TransactionBlock implements Transaction, NestingBlock {
                     : Promise.of(body))
         .then(
             prepared ->
-                new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, prepared).execute());
+                new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, prepared)
+                    .executeNested());
   }
 
   private <T> Promise<T> runStatement(StatementSettings settings, StatementBody<T> body) {
     return resources
         .statementQueue()
         .executeStatement(
-            () -> new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, body).execute());
+            () -> new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, body).execute())
+        .andFinally(() -> state.setSoleStatementRunning(false));
+  }
+
+  @Override
+  public void allowRestart() {
+    state.setSoleStatementRunning(true);
   }
 
   @Override

@@ -3,7 +3,10 @@ package io.kindb.transaction.execution;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.Trigger;
+import io.kindb.catalog.View;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.Arrays;
@@ -11,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /** The part of a catalog on which the actions, checks and commit of buffered writes depend. */
 final class CheckedCatalog {
@@ -20,8 +24,9 @@ final class CheckedCatalog {
 
   /**
    * Returns whether {@code later} has the same written and locked tables, the same descendants of
-   * the written ones, the same ancestors of those, and the same roles, privileges and other
-   * objects.
+   * the written ones, the same ancestors of those, the same trigger functions of all these, and the
+   * same roles, privileges and other objects. Views and other functions concern only the body,
+   * which has been planned.
    */
   static boolean isUnchanged(
       Schema schema, Schema later, Set<Integer> writtenTableIds, Set<Integer> lockedRelationIds) {
@@ -36,6 +41,12 @@ final class CheckedCatalog {
     addReachableTables(catalog, ForeignKey::parentTableId, ForeignKey::childTableId, tableIds);
     addReachableTables(catalog, ForeignKey::childTableId, ForeignKey::parentTableId, tableIds);
     tableIds.addAll(lockedRelationIds);
+    Set<Integer> routineIds =
+        catalog.tables().stream()
+            .filter(table -> tableIds.contains(table.id()))
+            .flatMap(table -> table.triggers().stream())
+            .map(Trigger::routineId)
+            .collect(Collectors.toSet());
     CopyMark mark = CopyMark.getMark(catalog).selectTables(tableIds);
     return mark.applyTo(
         new Catalog(
@@ -46,7 +57,13 @@ final class CheckedCatalog {
                 .filter(key -> tableIds.contains(key.childTableId()))
                 .toList(),
             List.of(),
-            catalog.objects()));
+            catalog.objects().stream()
+                .filter(
+                    object ->
+                        object instanceof Routine routine
+                            ? routineIds.contains(routine.id())
+                            : !(object instanceof View))
+                .toList()));
   }
 
   private static void addReachableTables(

@@ -2,6 +2,7 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.CopyMark;
@@ -77,6 +78,7 @@ final class SchemaAdoption {
     }
     for (Edge edge : edges) {
       checkMissedTriggers(edge.getChild(), scope.schema());
+      checkStepTriggers(edge, previous, scope.schema());
       if (edge.getDeleteBehavior().changesChildren()
           && hasNewEpoch(edge.getChild(), previous, scope.schema())) {
         throw createAlteredError(edge.getChild());
@@ -107,6 +109,19 @@ final class SchemaAdoption {
                                             .timestampColumnIds()
                                             .equals(trigger.timestampColumnIds())))) {
       throw createAlteredError(table);
+    }
+  }
+
+  /** Throws if a step on {@code edge} would no longer run a timestamp trigger, and so skip it. */
+  private static void checkStepTriggers(Edge edge, Schema previous, Schema schema) {
+    TableSchema child = schema.findTable(edge.getChild().getId());
+    if (child != null
+        && edge.getDeleteBehavior() == DeleteBehavior.SET_NULL
+        && ActionTriggers.allowsSetNullStep(
+            previous.getCatalog(), edge.getChild().getTable(), edge.getForeignKey())
+        && !ActionTriggers.allowsSetNullStep(
+            schema.getCatalog(), child.getTable(), edge.getForeignKey())) {
+      throw createAlteredError(edge.getChild());
     }
   }
 

@@ -11,7 +11,9 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class StatementAttempt implements RowAccess {
   private @Nullable StatementLocks locks;
   private @Nullable StatementWrites writes;
   private @Nullable StatementNesting nesting;
+  private @Nullable NestedRuns nestedRuns;
   private @Nullable Promise<Unit> confirmation;
   private @Nullable LatestSchemaRequests latestSchemaRequests;
   private boolean lockWaitsEnded;
@@ -83,11 +86,28 @@ final class StatementAttempt implements RowAccess {
 
   @Override
   public @Nullable NestedStatements findNestedStatements() {
-    NestingBlock block = state.findNestingBlock();
-    if (nesting == null && block != null) {
-      nesting = new StatementNesting(this, block);
+    if (nesting == null && state.findNestingBlock() != null) {
+      nesting = new StatementNesting(this);
     }
     return nesting;
+  }
+
+  @Override
+  public <T> Promise<T> executeQuery(
+      StatementSettings nestedSettings, StatementBody<T> body, Set<Integer> tableIds) {
+    return getNestedRuns().executeStatement(nestedSettings, body, tableIds);
+  }
+
+  NestedRuns getNestedRuns() {
+    if (nestedRuns == null) {
+      nestedRuns = new NestedRuns(this);
+    }
+    return nestedRuns;
+  }
+
+  /** See {@link NestedRuns#hasFixedTargets}. */
+  boolean hasFixedNestedTargets() {
+    return nestedRuns != null && nestedRuns.hasFixedTargets();
   }
 
   boolean hasNestedChange(Row row) {
@@ -157,6 +177,7 @@ final class StatementAttempt implements RowAccess {
         .map(
             unit -> {
               retryDisabled = true;
+              state.setSoleStatementRunning(false);
               return unit;
             });
   }
@@ -194,6 +215,10 @@ final class StatementAttempt implements RowAccess {
   }
 
   Promise<Unit> finishBody() {
+    return nesting == null ? endBody() : nesting.finishWrites().then(_ -> endBody());
+  }
+
+  private Promise<Unit> endBody() {
     endLockWaits();
     if (hasPinnedPlan()) {
       reads.checkReadTables();

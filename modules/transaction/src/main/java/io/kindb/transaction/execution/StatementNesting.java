@@ -2,18 +2,25 @@ package io.kindb.transaction.execution;
 
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.kvclient.RetryException;
+import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.StatementBody;
-import io.kindb.transaction.TableAccess;
+import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.ActionLog;
+import io.kindb.transaction.constraint.CheckMode;
+import io.kindb.transaction.constraint.CheckRequest;
+import io.kindb.transaction.constraint.ConstraintChecker;
+import io.kindb.transaction.constraint.ConstraintTiming;
+import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementNesting implements NestedStatements {
   private final StatementAttempt attempt;
   private final TransactionState state;
-  private final NestingBlock block;
+
   private final Set<Integer> watchedTableIds = new HashSet<>();
   private final List<ActionChange> actionChanges = new ArrayList<>();
 
@@ -36,49 +43,42 @@ final class StatementNesting implements NestedStatements {
 
   private BooleanSupplier writeCheck = () -> false;
   private int openSavepointCount;
-  private boolean hasRunStatement;
 
-  StatementNesting(StatementAttempt attempt, NestingBlock block) {
+  /** The tables whose deferrable keys were not checked when their rows were buffered. */
+  private final Set<Integer> uncheckedTableIds = new HashSet<>();
+
+  private int firstUncheckedPosition = Integer.MAX_VALUE;
+
+  StatementNesting(StatementAttempt attempt) {
     this.attempt = attempt;
-    this.block = block;
     state = attempt.state;
   }
 
   @Override
-  public boolean hasRunStatement() {
-    return hasRunStatement;
-  }
-
-  @Override
-  public <T> Promise<T> executeStatement(StatementBody<T> body, TableAccess access) {
-    return (attempt.getWrites().concernsTables(access.listReachableTableIds())
-            ? bufferWrites()
-            : Promise.done())
+  public <T> Promise<T> executeStatement(
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds) {
+    return bufferEarlyWrites(tableIds)
         .then(_ -> attempt.getReads().validateReads())
         .then(
             _ -> {
               beginChanges();
-              hasRunStatement = true;
-              return block.executeNested(attempt.settings, body);
-            })
-        .handle(
-            result -> Promise.of(checkCatalogVersion(result)),
-            failure -> Promise.failed(checkCatalogVersion(failure)));
+              return attempt.getNestedRuns().executeStatement(settings, body, tableIds);
+            });
   }
 
-  /** The attempt cannot read or extend a buffer that has moved to another catalog version. */
-  private <T> T checkCatalogVersion(T value) {
-    if (state.getTransactionSchema().getCurrent().getVersion() != attempt.getCatalogVersion()) {
-      throw new RetryException(RetryException.Reason.CATALOG_SUPERSEDED);
+  /** Precedes the end of the body. The attempt then buffers its remaining writes itself. */
+  Promise<Unit> finishWrites() {
+    if (undo != null) {
+      attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
     }
-    return value;
+    return uncheckedTableIds.isEmpty() ? Promise.done() : bufferLastWrites();
   }
 
   @Override
   public Promise<List<ActionChange>> applyWrites() {
     checkLocalInvariant(
         openSavepointCount == 0, "a statement ends with openSavepointCount=%d", openSavepointCount);
-    return bufferWrites()
+    return bufferLastWrites()
         .map(
             _ -> {
               List<ActionChange> changes = List.copyOf(actionChanges);
@@ -98,8 +98,8 @@ final class StatementNesting implements NestedStatements {
   }
 
   @Override
-  public Promise<Savepoint> createSavepoint() {
-    return bufferWrites()
+  public Promise<Savepoint> createSavepoint(Set<Integer> tableIds) {
+    return bufferEarlyWrites(tableIds)
         .map(
             _ -> {
               beginChanges();
@@ -127,7 +127,8 @@ final class StatementNesting implements NestedStatements {
    * outdated.
    */
   void checkUnchanged(Row row) {
-    if (hasChange(row)) {
+    // The statement skips a row that another part of it has written.
+    if (hasChange(row) && !attempt.getWrites().isWrittenByStatement(row)) {
 
       throw new SqlException(
               SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
@@ -162,8 +163,54 @@ final class StatementNesting implements NestedStatements {
     }
   }
 
+  /** The statement's later rows may still free a deferrable key, so its check waits for them. */
+  private Promise<Unit> bufferEarlyWrites(Set<Integer> tableIds) {
+    if (openSavepointCount > 0 || !attempt.getWrites().concernsTables(tableIds)) {
+      return Promise.done();
+    }
+    for (TableSchema table : attempt.getWrites().getUnbufferedTables()) {
+      if (table.getTable().indexes().stream().anyMatch(Index::isDeferrable)) {
+        uncheckedTableIds.add(table.getId());
+        firstUncheckedPosition =
+            Math.min(firstUncheckedPosition, state.getExpander().getStableSize());
+      }
+    }
+    ConstraintTiming timing = state.getTiming();
+    uncheckedTableIds.forEach(
+        id ->
+            state.setTiming(
+                state.getTiming().withDeferredKeys(attempt.schema.getTable(id).getTable())));
+    return Promise.start(this::bufferWrites).andFinally(() -> state.setTiming(timing));
+  }
+
+  private Promise<Unit> bufferLastWrites() {
+    return bufferWrites()
+        .then(_ -> uncheckedTableIds.isEmpty() ? Promise.done() : checkDeferrableKeys());
+  }
+
+  private Promise<Unit> checkDeferrableKeys() {
+    Set<Integer> tableIds = Set.copyOf(uncheckedTableIds);
+    uncheckedTableIds.clear();
+    WriteScope scope = state.createCheckScope(attempt.schema, attempt::checkRunning);
+    if (attempt.getKeyReader().isVersionConfirmed()) {
+      scope.keys().getFence().recordConfirmation();
+    }
+    var request =
+        new CheckRequest(
+            CheckMode.STATEMENT,
+            firstUncheckedPosition,
+            state.getTiming(),
+            _ -> false,
+            state.getResources().chains());
+    return state
+        .getExpander()
+        .awaitStableBuffer()
+        .then(_ -> ConstraintChecker.create(scope, request))
+        .then(checker -> checker.checkNewKeys(tableIds));
+  }
+
   private Promise<Unit> bufferWrites() {
-    if (openSavepointCount > 0 || !attempt.getWrites().hasUnbufferedWrites()) {
+    if (attempt.getWrites().getUnbufferedTables().isEmpty()) {
       return Promise.done();
     }
     return attempt
@@ -172,23 +219,34 @@ final class StatementNesting implements NestedStatements {
         .then(
             _ -> {
               beginChanges();
+              attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
+              var log = new ActionLog(state.getBuffer().getStatementCount() + 1, watchedTableIds);
+              state.setActionLog(log);
               WriteSet.Buffered writes = attempt.getWrites().takeUnbufferedWrites();
               var write = new WriteAttempt(attempt, CompletionMode.IN_BLOCK, attempt.schema);
               int startSize = state.getExpander().getStableSize();
               return Promise.start(() -> write.execute(writes, /* isOptimistic= */ false))
                   .andFinally(write::finish)
+                  .then(
+                      _ -> {
+                        if (write.isVersionConfirmed()) {
+                          attempt.getKeyReader().recordConfirmation();
+                        }
+                        return recordActions(writes.writes(), startSize, log);
+                      })
+                  .andFinally(() -> state.setActionLog(ActionLog.NONE))
                   .recover(
                       failure ->
                           Promise.failed(
                               failure instanceof SqlException error
                                   ? new StatementFailure(error)
-                                  : failure))
-                  .then(_ -> recordActions(writes.writes(), startSize));
+                                  : failure));
             });
   }
 
-  private Promise<Unit> recordActions(List<RowWrite> ownWrites, int startSize) {
+  private Promise<Unit> recordActions(List<RowWrite> ownWrites, int startSize, ActionLog log) {
     state.retainLocks();
+
     WriteBuffer buffer = state.getBuffer();
     int statementNumber = buffer.getStatementCount();
     int lastPosition = buffer.getSize() - 1;
@@ -204,10 +262,6 @@ final class StatementNesting implements NestedStatements {
     ownWrites.forEach(write -> ownRows.add(write instanceof RowWrite.Put put ? put.row() : null));
     return state
         .expandCascades(attempt.schema, watchedTableIds, attempt.settings.cancellation())
-        .recover(
-            failure ->
-                Promise.failed(
-                    failure instanceof SqlException error ? new StatementFailure(error) : failure))
         .then(
             _ ->
                 buffer.runPass(
@@ -215,13 +269,13 @@ final class StatementNesting implements NestedStatements {
                     change -> {
                       if (change.statementNumber() == statementNumber
                           && watchedTableIds.contains(change.tableId())) {
-                        recordAction(change, ownRows);
+                        recordAction(change, ownRows, log);
                       }
                     }));
   }
 
   /** A new primary key is two changes, of which only the removal has an old row. */
-  private void recordAction(RowChange change, Set<Row> ownRows) {
+  private void recordAction(RowChange change, Set<Row> ownRows, ActionLog log) {
     Row oldRow = change.getOldRow();
     Row newRow =
         change.rekeyed() && change.row() == null
@@ -229,8 +283,13 @@ final class StatementNesting implements NestedStatements {
             : change.row();
     boolean isAction = newRow == null ? change.cascaded() : !ownRows.contains(newRow);
     if (isAction && oldRow != null) {
+      checkLocalInvariant(
+          newRow == null || !log.listUpdates(oldRow).isEmpty(),
+          "no logged action has updated the row at position=%d",
+          change.position());
       actionChanges.add(
-          new ActionChange(attempt.schema.getTable(change.tableId()), oldRow, newRow));
+          new ActionChange(
+              attempt.schema.getTable(change.tableId()), oldRow, newRow, log.listUpdates(oldRow)));
     }
   }
 }

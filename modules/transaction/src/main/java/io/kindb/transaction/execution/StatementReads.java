@@ -150,6 +150,7 @@ final class StatementReads implements RowReads {
 
   @Override
   public TargetFilter createTargetFilter(TableSchema table, boolean isJoined) {
+    state.recordTargetSelection();
     return (rows, isComplete) ->
         targetSnapshot == null
             ? List.of()

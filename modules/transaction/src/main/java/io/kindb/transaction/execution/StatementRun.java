@@ -32,12 +32,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatementRun<T> {
 
+  private static final Set<Reason> CATALOG_REASONS =
+      Set.of(
+          Reason.STALE_CATALOG,
+          Reason.CATALOG_SUPERSEDED,
+          Reason.PARTITION_BEHIND,
+          Reason.SCHEMA_CHANGING);
+
   private final TransactionState state;
   private final CompletionMode kind;
   private final StatementSettings settings;
   private final StatementBody<T> body;
   private Snapshot snapshot;
   private AttemptMode mode;
+  private boolean isNested;
   private @Nullable RetryWait retries;
 
   private @Nullable StatementAttempt statementAttempt;
@@ -73,6 +81,12 @@ public final class StatementRun<T> {
     return Promise.repeatWhile(this::runAttempt)
         .andFinally(this::closeSnapshot)
         .map(_ -> requireNonNull(result));
+  }
+
+  /** As {@link #execute}, for a statement of a function or trigger. */
+  public Promise<T> executeNested() {
+    isNested = true;
+    return execute();
   }
 
   /** Yields whether another attempt follows. */
@@ -274,6 +288,9 @@ public final class StatementRun<T> {
   /** Completes when the next attempt may begin, or fails with the client's error. */
   private Promise<Unit> prepareRetry(Schema schema, RetryException retry) {
     settings.cancellation().throwIfCancelled();
+    if (isNested && restartsBlock(retry)) {
+      throw retry;
+    }
     AttemptMode.Transition transition = mode.selectTransition(describeFailure(retry));
     // An attempt that was not locking finds the lock again, and waits for it, in its new mode.
     LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
@@ -317,8 +334,27 @@ public final class StatementRun<T> {
     boolean canRunBody =
         statementAttempt == null
             || !(statementAttempt.isRetryDisabled() || (needsNewSnapshot && hasPinnedView()));
-    return new AttemptMode.Failure(
-        reason, retry.retainsLock(), kind, isRepeatableRead(), progress, canRunBody);
+    if (statementAttempt != null && statementAttempt.hasFixedNestedTargets()) {
+      canRunBody &= !(restartsBlock(retry) || CATALOG_REASONS.contains(reason));
+    }
+    return restartsBlock(retry)
+        ? new AttemptMode.Failure(
+            reason,
+            false,
+            CompletionMode.AUTOCOMMIT,
+            isRepeatableRead(),
+            Progress.UNFINISHED,
+            canRunBody)
+        : new AttemptMode.Failure(
+            reason, retry.retainsLock(), kind, isRepeatableRead(), progress, canRunBody);
+  }
+
+  /**
+   * Returns whether a block's only statement runs again, where an earlier one would forbid that.
+   */
+  private boolean restartsBlock(RetryException retry) {
+    return state.isSoleStatementRunning()
+        && (retry.getReason() == Reason.DEADLOCK || retry.getReason() == Reason.LOCKS_LOST);
   }
 
   private Promise<Unit> undoAttempt(Repetition repetition, RetryException retry) {

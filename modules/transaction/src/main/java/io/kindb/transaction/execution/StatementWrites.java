@@ -105,8 +105,8 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
         conflictFinder == null ? _ -> false : conflictFinder::wasAbsent);
   }
 
-  boolean hasUnbufferedWrites() {
-    return !writes.getUnbufferedTables().isEmpty();
+  Set<TableSchema> getUnbufferedTables() {
+    return writes.getUnbufferedTables();
   }
 
   /**

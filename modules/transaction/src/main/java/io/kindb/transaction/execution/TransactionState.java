@@ -27,6 +27,7 @@ import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.ActionLog;
 import io.kindb.transaction.constraint.AttemptLocks;
 import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintErrors;
@@ -81,6 +82,9 @@ public final class TransactionState {
   private boolean usedConflictLookup;
   private boolean closed;
   private @Nullable NestingBlock nestingBlock;
+  private ActionLog actionLog = ActionLog.NONE;
+  private boolean isSoleStatementRunning;
+  private long targetSelectionCount;
 
   public TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
     this.resources = resources;
@@ -104,6 +108,28 @@ public final class TransactionState {
 
   @Nullable NestingBlock findNestingBlock() {
     return nestingBlock;
+  }
+
+  void setActionLog(ActionLog actionLog) {
+    this.actionLog = actionLog;
+  }
+
+  /** See {@link io.kindb.transaction.Transaction#allowRestart}. */
+  public void setSoleStatementRunning(boolean isRunning) {
+    isSoleStatementRunning = isRunning;
+  }
+
+  boolean isSoleStatementRunning() {
+    return isSoleStatementRunning;
+  }
+
+  /** Counts an UPDATE or DELETE that selects its targets at a snapshot, and not by one key. */
+  void recordTargetSelection() {
+    targetSelectionCount++;
+  }
+
+  long getTargetSelectionCount() {
+    return targetSelectionCount;
   }
 
   /** Returns an action that undoes the later changes, and lets a failure release their locks. */
@@ -191,7 +217,7 @@ public final class TransactionState {
     timeZone = settings.timeZone();
     buffer.setAccount(settings.account());
     locking = isLocking;
-    restartable = isRestartable;
+    restartable = isRestartable || isSoleStatementRunning;
   }
 
   /** Returns the time zone of the latest attempt's session. */
@@ -427,7 +453,8 @@ public final class TransactionState {
         view,
         timing,
         getErrors(),
-        gateway.loop().getRandom());
+        gateway.loop().getRandom(),
+        actionLog);
   }
 
   /** Completes when {@code table} can be read: the transaction's own cascades are visible in it. */

@@ -1,0 +1,195 @@
+package io.kindb.sql.execution;
+
+
+import io.kindb.catalog.Routine;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.execution.RoutineRunner.Firing;
+import io.kindb.transaction.NestedStatements.ActionChange;
+import io.kindb.transaction.NestedStatements.ActionUpdate;
+import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.RowToLock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fires the triggers of one statement's referential actions. The actions have happened, so their
+ * BEFORE triggers fire late. Each firing sees the result of the last one on its row, and the final
+ * results are written afterwards. What would show the delay is refused.
+ */
+final class ActionFirings {
+  /** What BEFORE triggers have made of a buffered {@code row}. */
+  private record Correction(TableSchema table, Row row, @Nullable Object[] values) {}
+
+  private final Frame frame;
+  private final StatementRoutines routines;
+  private final RoutineRunner runner;
+
+  /** The rows are compared by the identity of their arrays. */
+  private final Map<Row, Correction> correctionsByRow = new LinkedHashMap<>();
+
+  ActionFirings(Frame frame, StatementRoutines routines, RoutineRunner runner) {
+    this.frame = frame;
+    this.routines = routines;
+    this.runner = runner;
+  }
+
+  /** Fires the BEFORE triggers of {@code changes}, and queues the others. */
+  Promise<Unit> fireTriggers(List<ActionChange> changes) {
+    return Batches.forEachSerially(changes, this::fireForChange).then(_ -> applyCorrections());
+  }
+
+  private Promise<Unit> fireForChange(ActionChange change) {
+    Correction earlier = correctionsByRow.remove(change.oldRow());
+    Promise<@Nullable Object[]> values =
+        Promise.of(earlier == null ? change.oldRow().values() : earlier.values);
+    for (ActionUpdate update : change.updates()) {
+      values = values.then(oldValues -> fireForUpdate(change, update, oldValues));
+    }
+    Row newRow = change.newRow();
+    return values.then(
+        lastValues -> {
+          if (newRow == null) {
+            return fireForDelete(change.table(), lastValues);
+          }
+          if (!Arrays.deepEquals(lastValues, newRow.values())) {
+            correctionsByRow.put(newRow, new Correction(change.table(), newRow, lastValues));
+          }
+          return Promise.done();
+        });
+  }
+
+  /**
+   * Yields the row's values after {@code update}, which skips a row that has lost its reference.
+   */
+  private Promise<@Nullable Object[]> fireForUpdate(
+      ActionChange change, ActionUpdate update, @Nullable Object[] oldValues) {
+    if (!update.referenceColumnIds().stream()
+        .allMatch(id -> Objects.deepEquals(oldValues[id], change.oldRow().values()[id]))) {
+      return Promise.of(oldValues);
+    }
+    TableSchema table = change.table();
+    @Nullable Object[] newValues = oldValues.clone();
+    for (int columnId : update.assignedColumnIds()) {
+      newValues[columnId] = change.newRow() == null ? null : change.newRow().values()[columnId];
+    }
+    List<Trigger> triggers =
+        Trigger.selectTriggers(
+            table.getTable(), Trigger.Event.UPDATE, Set.copyOf(update.assignedColumnIds()));
+    var firing = new Firing(table, triggers, Trigger.Event.UPDATE, oldValues, newValues);
+    return fireBefore(firing)
+        .map(table.getGeneratedValues()::recomputeValues)
+        .then(values -> routines.queueAfter(firing.withResult(values)).map(_ -> values));
+  }
+
+  private Promise<Unit> fireForDelete(TableSchema table, @Nullable Object[] oldValues) {
+    List<Trigger> triggers =
+        Trigger.selectTriggers(table.getTable(), Trigger.Event.DELETE, Set.of());
+    for (Trigger trigger : triggers) {
+      if (trigger.isBefore()
+          && Routine.getRoutine(frame.getCatalog(), trigger.routineId())
+                  .computeAccess(frame.getCatalog())
+              != Routine.Access.NONE) {
+        throw SqlException.createUnsupported(
+                "a cascade to the BEFORE DELETE trigger \"%s\", which reads or writes tables,"
+                    .formatted(trigger.name()))
+            .withField(
+                SqlException.Field.HINT,
+                "Delete the rows of \"%s\" first, or use an AFTER trigger."
+                    .formatted(table.getTable().name()));
+      }
+    }
+    var firing = new Firing(table, triggers, Trigger.Event.DELETE, oldValues, null);
+    return fireBefore(firing).then(_ -> routines.queueAfter(firing));
+  }
+
+  private Promise<@Nullable Object[]> fireBefore(Firing firing) {
+    return routines
+        .fireBefore(firing)
+        .map(result -> result.orElseThrow(() -> createRefusal(firing.table(), "skips a row")));
+  }
+
+  private static SqlException createRefusal(TableSchema table, String behavior) {
+    return SqlException.createUnsupported(
+        "a trigger on \"%s\" that %s during a referential action"
+            .formatted(table.getTable().name(), behavior));
+  }
+
+  private Promise<Unit> applyCorrections() {
+    var correctionsByTable = new LinkedHashMap<TableSchema, List<Correction>>();
+    for (Correction correction : correctionsByRow.values()) {
+      correctionsByTable.computeIfAbsent(correction.table, _ -> new ArrayList<>()).add(correction);
+    }
+    return Batches.forEachSerially(
+        List.copyOf(correctionsByTable.values()),
+        group -> {
+          RowConstraints constraints = runner.bindConstraints(frame, group.getFirst().table);
+          return frame
+              .getNestedStatements()
+              .executeStatement(
+                  runner.createStatementSettings(),
+                  rows -> correctRows(rows, constraints, group),
+                  Set.of(constraints.table().getId()));
+        });
+  }
+
+  /**
+   * The triggers' statements may have changed or deleted the rows, so only the assignments to NEW
+   * are applied.
+   */
+  private Promise<Unit> correctRows(
+      RowAccess rows, RowConstraints constraints, List<Correction> corrections) {
+    TableSchema table = rows.getSchema().getTable(constraints.table().getId());
+    List<@Nullable Object[]> keys =
+        corrections.stream()
+            .<@Nullable Object[]>map(
+                correction ->
+                    table.getTable().primaryKeyColumnIds().stream()
+                        .map(id -> correction.row.values()[id])
+                        .toArray())
+            .toList();
+    return rows.getReads()
+        .getRows(table, keys)
+        .then(
+            currentRows ->
+                frame.forEachIndex(
+                    keys.size(),
+                    index -> {
+                      Row current = currentRows.get(index);
+                      if (current != null) {
+                        @Nullable Object[] values =
+                            applyAssignments(corrections.get(index), current.values());
+                        rows.getWrites()
+                            .updateRow(
+                                table,
+                                current,
+                                constraints.validateTriggeredRow(frame, current.values(), values));
+                      }
+                    }));
+  }
+
+  private static @Nullable Object[] applyAssignments(
+      Correction correction, @Nullable Object[] currentValues) {
+    @Nullable Object[] values = currentValues.clone();
+    for (int columnId = 0; columnId < values.length; columnId++) {
+      if (correction.table.getTable().columns().get(columnId).generation() == null
+          && !Objects.deepEquals(correction.values[columnId], correction.row.values()[columnId])) {
+        if (RowToLock.hasUniqueColumn(correction.table, Integer.valueOf(columnId)::equals)) {
+          throw createRefusal(correction.table, "changes a key");
+        }
+        values[columnId] = correction.values[columnId];
+      }
+    }
+    return values;
+  }
+}

@@ -1,0 +1,40 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Row;
+import io.kindb.transaction.NestedStatements.ActionUpdate;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The referential actions of one statement on the tables whose triggers it fires. The buffer has
+ * one change for all the actions of a wave on a row, and each of them fires the row's triggers.
+ */
+public final class ActionLog {
+  public static final ActionLog NONE = new ActionLog(0, Set.of());
+
+  private final int statementNumber;
+  private final Set<Integer> tableIds;
+  private final Map<Row, List<ActionUpdate>> updatesByOldRow = new IdentityHashMap<>(0);
+
+  public ActionLog(int statementNumber, Set<Integer> tableIds) {
+    this.statementNumber = statementNumber;
+    this.tableIds = tableIds;
+  }
+
+  /**
+   * Returns the updates that a wave has applied to {@code oldRow}, before it deleted it if it did.
+   */
+  public List<ActionUpdate> listUpdates(Row oldRow) {
+    return updatesByOldRow.getOrDefault(oldRow, List.of());
+  }
+
+  boolean coversTable(int actionStatementNumber, int tableId) {
+    return actionStatementNumber == statementNumber && tableIds.contains(tableId);
+  }
+
+  void recordUpdates(Row oldRow, List<ActionUpdate> updates) {
+    updatesByOldRow.put(oldRow, updates);
+  }
+}
