@@ -1,6 +1,5 @@
 package io.kindb.sql.execution;
 
-
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;

@@ -4,7 +4,6 @@ import io.kindb.catalog.Row;
 import io.kindb.transaction.NestedStatements.ActionUpdate;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,7 +15,7 @@ public final class ActionLog {
 
   private final int statementNumber;
   private final Set<Integer> tableIds;
-  private final Map<Row, List<ActionUpdate>> updatesByOldRow = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Row, List<ActionUpdate>> updatesByOldRow = new IdentityHashMap<>(0);
 
   public ActionLog(int statementNumber, Set<Integer> tableIds) {
     this.statementNumber = statementNumber;
