@@ -1,9 +1,11 @@
 package io.kindb.runtime.netty;
 
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.nio.file.StandardCopyOption;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -75,17 +77,23 @@ final class VolatileDirectory implements Closeable {
     }
   }
 
+  /** Replaces the file atomically, so that a kill at any instant leaves the old or the new one. */
   private void createFile(String name, byte[] content) {
     try {
       Path directory = openDirectory();
       Path path = directory.resolve(name);
-      Files.deleteIfExists(path);
-      evictOldestFiles(directory);
-      FileChannel channel = FileChannel.open(path, CREATE, WRITE);
+      Path newPath = directory.resolve("new-" + name);
+      FileChannel channel = null;
       try {
+        channel = FileChannel.open(newPath, CREATE, WRITE, TRUNCATE_EXISTING);
         channel.write(ByteBuffer.wrap(content), 0);
+        Files.move(newPath, path, StandardCopyOption.ATOMIC_MOVE);
+        evictOldestFiles(directory);
       } catch (IOException exception) {
-        channel.close();
+        Files.deleteIfExists(path);
+        if (channel != null) {
+          channel.close();
+        }
         throw exception;
       }
       channelsByName.put(name, channel);
@@ -125,7 +133,7 @@ final class VolatileDirectory implements Closeable {
           paths
               .map(path -> Map.entry(path, path.toFile().lastModified()))
               .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-              .skip(MAX_FILE_COUNT - 1)
+              .skip(MAX_FILE_COUNT)
               .map(Map.Entry::getKey)
               .toList();
     }

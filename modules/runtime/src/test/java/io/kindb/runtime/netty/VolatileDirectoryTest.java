@@ -3,6 +3,7 @@ package io.kindb.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import java.util.concurrent.FutureTask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,37 @@ class VolatileDirectoryTest {
   void nextProcessReadsTheLastWrite() throws IOException {
     writeFile(parent);
     assertThat(new VolatileDirectory(parent).readFile("store")).containsExactly(2);
+  }
+
+  /** The reader stands for the next process after a kill at the instant of its read. */
+  @Test
+  void fileIsCompleteAtEveryInstantOfAStart() throws Exception {
+    writeFile(parent);
+    var starts =
+        new FutureTask<Void>(
+            () -> {
+              for (int index = 0; index < 200; index++) {
+                writeFile(parent);
+              }
+              return null;
+            });
+    Path path = parent.resolve("kindb-" + Files.getAttribute(parent, "unix:uid")).resolve("store");
+    new Thread(starts).start();
+    while (!starts.isDone()) {
+      assertThat(Files.readAllBytes(path)).hasSize(1);
+    }
+    starts.get();
+  }
+
+  @Test
+  void failedReplacementLeavesNoStaleFile() throws IOException {
+    writeFile(parent);
+    Files.createDirectory(
+        parent.resolve("kindb-" + Files.getAttribute(parent, "unix:uid")).resolve("new-store"));
+
+    writeFile(parent);
+
+    assertThat(new VolatileDirectory(parent).readFile("store")).isNull();
   }
 
   @Test
