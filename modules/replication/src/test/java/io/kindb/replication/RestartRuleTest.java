@@ -116,6 +116,15 @@ final class RestartRuleTest {
   }
 
   @Test
+  void powerLossAtTheEndOfAMoveDoesNotWaitForTheRemovedVoter() {
+    cluster.moveGroup(0, List.of(1, 2, 4), 1);
+    cutPower();
+    startNodes(1, 2, 4);
+
+    assertGroupServes();
+  }
+
+  @Test
   void overrideAppliesToOneRecovery() {
     cutPower();
     startNodes(2, 3);

@@ -35,6 +35,9 @@ public final class Leader {
   /** The leader serves once this entry is committed. */
   private long servingIndex;
 
+  /** An entry that was appended after the commit of the latest configuration, or 0. */
+  private long postConfigurationIndex;
+
   private long flushedIndex;
   private long checkedIndex;
   private @Nullable MemberProgress transferTarget;
@@ -49,6 +52,7 @@ public final class Leader {
     termStartIndex =
         appendEntry(LogEntry.Kind.NO_OP, recovery == null ? new byte[0] : recovery.encode());
     servingIndex = termStartIndex;
+    postConfigurationIndex = log.hasUncommittedConfiguration() ? 0 : termStartIndex;
     for (MemberProgress peer : members.getPeers()) {
       if (recovery != null && recovery.bootIdsByNodeId().containsKey(peer.nodeId)) {
         peer.rejoinIndex = termStartIndex;
@@ -157,6 +161,7 @@ public final class Leader {
     Configuration next = new MembershipPlanner(state, members, target).planNextConfiguration();
     if (next != null) {
       appendEntry(LogEntry.Kind.CONFIGURATION, Configuration.CODEC.encode(next));
+      postConfigurationIndex = 0;
       members.updateFromLog();
       flush();
       return false;
@@ -177,7 +182,20 @@ public final class Leader {
       transferLeadership(preferredLeaderNodeId);
       return false;
     }
-    return current.voters().size() == voters.size();
+    return current.voters().size() == voters.size() && persistConfigurationCommit();
+  }
+
+  /**
+   * Returns whether a majority has synced the commit of the latest configuration. Until then, a
+   * {@link RecoveryElection} after a power loss needs the removed voters too. A follower stores the
+   * commit index of an append before it acknowledges the entries, so any later entry proves it.
+   */
+  private boolean persistConfigurationCommit() {
+    if (postConfigurationIndex == 0) {
+      postConfigurationIndex = appendEntry(LogEntry.Kind.NO_OP, new byte[0]);
+      flush();
+    }
+    return log.getCommitIndex() >= postConfigurationIndex;
   }
 
   /** Returns the node that clients should try: the target during a transfer. */
