@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An index of one catalog version, with the encoding of its entries. */
 public final class IndexSchema {
+  /** The {@link #estimateKeyWork work} that an event loop may do at once: a few milliseconds. */
+  public static final long MAX_INLINE_WORK = 64 << 10;
+
   private final Index index;
   private final KeyCodec keyCodec;
   private final KeyCodec.Placement placement;
@@ -187,6 +190,26 @@ public final class IndexSchema {
     }
     byte[] entryKey = row == null ? null : computeEntryKey(row);
     return entryKey == null ? List.of() : List.of(entryKey);
+  }
+
+  /**
+   * Returns the bytes that the expressions of {@code indexes} read for {@code rowValues}. An index
+   * that is not a GIN index counts only above {@link #MAX_INLINE_WORK}, since it has one entry.
+   */
+  public static long estimateKeyWork(
+      List<IndexSchema> indexes, @Nullable Object @Nullable [] rowValues) {
+    long work = 0;
+    for (int position = 0; position < indexes.size() && rowValues != null; position++) {
+      IndexSchema index = indexes.get(position);
+      if (index.computedKey != null) {
+        long byteCount = 0;
+        for (int columnId : index.index.columnIds()) {
+          byteCount += HeapSizes.estimateValueBytes(rowValues[columnId]);
+        }
+        work += index.index.isInverted() || byteCount > MAX_INLINE_WORK ? byteCount : 0;
+      }
+    }
+    return work;
   }
 
   /**

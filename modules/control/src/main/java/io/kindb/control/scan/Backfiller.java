@@ -9,6 +9,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Parallel;
@@ -55,18 +56,18 @@ final class Backfiller implements PageProcessor {
   public Promise<Optional<Cursor>> processPage(Cursor cursor) {
     return access
         .scanRows(table.getId(), cursor)
-        .map(
-            page -> {
-              PageEntries entries = computeEntries(page);
-              if (!entries.keys().isEmpty()) {
-                ranges.add(
-                    new ScannedRange(
-                        page.keys().getFirst(),
-                        Bytes.computeSuccessor(page.keys().get(entries.rowCount() - 1)),
-                        buffer.addPage(entries.keys())));
-              }
-              return access.advanceCursor(page, entries.rowCount());
-            });
+        .then(page -> computeEntriesOffLoop(page).map(entries -> bufferEntries(page, entries)));
+  }
+
+  private Optional<Cursor> bufferEntries(Page page, PageEntries entries) {
+    if (!entries.keys().isEmpty()) {
+      ranges.add(
+          new ScannedRange(
+              page.keys().getFirst(),
+              Bytes.computeSuccessor(page.keys().get(entries.rowCount() - 1)),
+              buffer.addPage(entries.keys())));
+    }
+    return access.advanceCursor(page, entries.rowCount());
   }
 
   @Override
@@ -80,6 +81,14 @@ final class Backfiller implements PageProcessor {
             buffer.listRuns(), buffer.computeRunConcurrency(), run -> access.putEntries(run.get()))
         .then(
             _ -> Parallel.forEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
+  }
+
+  /** The stored rows bound the work of each index that has expressions. */
+  private Promise<PageEntries> computeEntriesOffLoop(Page page) {
+    long work =
+        indexes.stream().filter(index -> !index.getIndex().isPlain()).count()
+            * IndexWork.sumWork(page.values(), value -> requireNonNull(value).length);
+    return IndexWork.computeResult(access.getLoop(), work, () -> computeEntries(page));
   }
 
   private PageEntries computeEntries(Page page) {
@@ -131,9 +140,10 @@ final class Backfiller implements PageProcessor {
   private Promise<Unit> recheckRange(ScannedRange range) {
     return access
         .scanRows(range.startKey(), range.endKey())
+        .then(this::computeEntriesOffLoop)
         .then(
-            page -> {
-              List<byte[]> currentKeys = computeEntries(page).keys();
+            entries -> {
+              List<byte[]> currentKeys = entries.keys();
               List<byte[]> writtenKeys = buffer.readPage(range.pageIndex());
               if (Arrays.deepEquals(currentKeys.toArray(), writtenKeys.toArray())) {
                 return Promise.done();

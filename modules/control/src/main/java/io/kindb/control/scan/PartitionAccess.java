@@ -25,6 +25,7 @@ import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Parallel;
@@ -129,6 +130,10 @@ final class PartitionAccess {
       batches.getLast().add(element);
     }
     return Parallel.forEach(batches, REQUEST_CONCURRENCY, task);
+  }
+
+  EventLoop getLoop() {
+    return gateway.loop();
   }
 
   /** Returns how much a task may read before it writes. */

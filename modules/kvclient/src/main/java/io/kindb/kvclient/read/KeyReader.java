@@ -19,6 +19,7 @@ import io.kindb.partition.protocol.PartitionResponse.PageResult;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -216,6 +217,10 @@ public final class KeyReader {
     return fillRows(keys, rows, UNRESERVED_BYTES)
         .then(
             _ -> rowList.contains(null) ? largeRead.apply(getWindow(), keys) : Promise.of(rowList));
+  }
+
+  public EventLoop getLoop() {
+    return gateway.loop();
   }
 
   public AttemptFence getFence() {

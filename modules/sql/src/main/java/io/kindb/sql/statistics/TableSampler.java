@@ -11,10 +11,12 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.KeyValue;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -49,6 +51,7 @@ final class TableSampler {
 
   private static final int WALKS_PER_COLUMN = 48;
 
+  private final EventLoop loop;
   private final TableSchema table;
   private final int partitionCount;
   private final RandomGenerator random;
@@ -59,6 +62,7 @@ final class TableSampler {
   private long sampledRowBytes;
 
   TableSampler(Gateway gateway, Schema schema, TableSchema table) {
+    loop = gateway.loop();
     this.table = table;
     partitionCount = schema.getPartitionCount();
     random = gateway.loop().getRandom();
@@ -94,23 +98,35 @@ final class TableSampler {
   Promise<Map<Integer, Long>> sampleSizes() {
     int firstIndex = random.nextInt(partitionCount);
     return Promise.repeatWhile(() -> samplePartitions(firstIndex + sampledRangeCount))
+        .then(
+            _ ->
+                IndexWork.computeResult(
+                    loop,
+                    IndexWork.sumWork(
+                        List.copyOf(rowsByKey.values()),
+                        row -> IndexSchema.estimateKeyWork(table.getIndexes(), row.values())),
+                    this::sumSampledBytes))
         .map(
-            _ -> {
-              var sizes = new TreeMap<>(Map.of(table.getId(), sampledRowBytes));
-              for (IndexSchema index : table.getIndexes()) {
-                sizes.put(
-                    index.getIndex().id(),
-                    rowsByKey.values().stream()
-                        .flatMap(row -> index.computeEntryKeys(row).stream())
-                        .mapToLong(key -> key.length)
-                        .sum());
-              }
+            sizes -> {
               sizes.replaceAll(
                   (_, byteCount) ->
                       Math.round(
                           (double) byteCount * getRowCount() / Math.max(1, rowsByKey.size())));
               return sizes;
             });
+  }
+
+  private Map<Integer, Long> sumSampledBytes() {
+    var sizes = new TreeMap<>(Map.of(table.getId(), sampledRowBytes));
+    for (IndexSchema index : table.getIndexes()) {
+      sizes.put(
+          index.getIndex().id(),
+          rowsByKey.values().stream()
+              .flatMap(row -> index.computeEntryKeys(row).stream())
+              .mapToLong(key -> key.length)
+              .sum());
+    }
+    return sizes;
   }
 
   private double getRowCount() {

@@ -6,6 +6,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Parallel;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,18 +131,29 @@ final class TableAudit {
 
   private Promise<Unit> digestRows(List<Row> rows) {
     tally.rowCount += rows.size();
-    for (Row row : rows) {
-      for (IndexSchema index : publicIndexes) {
-        for (byte[] entryKey : index.computeEntryKeys(row)) {
-          tally.digest.addRequiredEntry(row.key(), entryKey);
-        }
-      }
-    }
     tally.referenceCount +=
         Stream.concat(digestedEdges.stream(), undigestedEdges.stream())
             .mapToLong(edge -> selectChildren(edge, rows).size())
             .sum();
-    return Parallel.forEach(undigestedEdges, edge -> checkReferences(edge, rows));
+    return visitEntries(
+            publicIndexes,
+            rows,
+            (entryKey, row) -> tally.digest.addRequiredEntry(row.key(), entryKey))
+        .then(_ -> Parallel.forEach(undigestedEdges, edge -> checkReferences(edge, rows)));
+  }
+
+  private Promise<Unit> visitEntries(
+      List<IndexSchema> indexes, List<Row> rows, BiConsumer<byte[], Row> visitor) {
+    return IndexWork.forEach(
+        scope.buffer().getLoop(),
+        rows,
+        row -> IndexSchema.estimateKeyWork(indexes, row.values()),
+        row -> {
+          var entryKeys = new ArrayList<byte[]>(indexes.size());
+          indexes.forEach(index -> entryKeys.addAll(index.computeEntryKeys(row)));
+          return entryKeys;
+        },
+        (row, entryKeys) -> entryKeys.forEach(entryKey -> visitor.accept(entryKey, row)));
   }
 
   private Promise<Unit> checkMismatchedRows(List<Row> page, EntryDigest mismatches) {
@@ -178,14 +191,8 @@ final class TableAudit {
 
   private Promise<Unit> checkEntries(IndexSchema index, List<Row> rows) {
     var rowsByEntryKey = new TreeMap<byte[], Row>(Bytes.ORDER);
-    for (Row row : rows) {
-      for (byte[] entryKey : index.computeEntryKeys(row)) {
-        rowsByEntryKey.put(entryKey, row);
-      }
-    }
-    return scope
-        .keys()
-        .getRows(List.copyOf(rowsByEntryKey.keySet()))
+    return visitEntries(List.of(index), rows, rowsByEntryKey::put)
+        .then(_ -> scope.keys().getRows(List.copyOf(rowsByEntryKey.keySet())))
         .map(
             storedEntries -> {
               Iterator<StoredRow> stored = storedEntries.iterator();

@@ -1,10 +1,12 @@
 package io.kindb.transaction.buffer;
 
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.TermEntries;
 import io.kindb.catalog.TermFilter;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.read.KeyCursor;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.kvclient.read.KeyReader;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * memory is bounded.
  */
 final class TermCursor implements RowCursor {
+  private record Candidate(byte[] entryKey, Row row, long storedBytes) {}
+
   private static final long ROW_OVERHEAD_BYTES = 200;
 
   private final KeyReader keys;
@@ -154,8 +158,9 @@ final class TermCursor implements RowCursor {
     List<KeyValue> entries = unreadEntries.subList(0, Math.min(fetchSize, unreadEntries.size()));
     fetchSize = Math.min(2 * fetchSize, KeyCursor.MAX_PAGE_SIZE);
     return RowReader.fetchFirstRows(keys, entries, this::getRowKey)
-        .map(
+        .then(
             storedRows -> {
+              var candidates = new ArrayList<Candidate>(storedRows.size());
               for (int position = 0; position < storedRows.size(); position++) {
                 byte[] entryKey = entries.get(position).key();
                 Row row =
@@ -163,22 +168,35 @@ final class TermCursor implements RowCursor {
                         table, getRowKey(entryKey), storedRows.get(position).value());
                 if (row != null
                     && search.index().confirmEntry(entryKey, row)
-                    && buffer.findChange(row.key(), visibleChangeCount) == null
-                    && isFirstEntry(entryKey, row)) {
-                  rows.add(row);
-                  rowBytes += ROW_OVERHEAD_BYTES + storedRows.get(position).getSizeBytes();
+                    && buffer.findChange(row.key(), visibleChangeCount) == null) {
+                  candidates.add(
+                      new Candidate(entryKey, row, storedRows.get(position).getSizeBytes()));
                 }
               }
               unreadEntries = unreadEntries.subList(storedRows.size(), unreadEntries.size());
-              return Unit.VALUE;
+              return addDistinctRows(candidates, rows);
             });
+  }
+
+  private Promise<Unit> addDistinctRows(List<Candidate> candidates, List<Row> rows) {
+    boolean mayRepeatRows =
+        !ranges.isEmpty() && !(search.query() instanceof TermFilter.Term term && !term.isPrefix());
+    List<IndexSchema> computedIndexes = mayRepeatRows ? List.of(search.index()) : List.of();
+    return IndexWork.forEach(
+        keys.getLoop(),
+        candidates,
+        candidate -> IndexSchema.estimateKeyWork(computedIndexes, candidate.row.values()),
+        candidate -> !mayRepeatRows || isFirstEntry(candidate.entryKey, candidate.row),
+        (candidate, isFirst) -> {
+          if (isFirst) {
+            rows.add(candidate.row);
+            rowBytes += ROW_OVERHEAD_BYTES + candidate.storedBytes;
+          }
+        });
   }
 
   /** Returns whether the streamed ranges meet {@code row} first at {@code entryKey}. */
   private boolean isFirstEntry(byte[] entryKey, Row row) {
-    if (ranges.isEmpty() || (search.query() instanceof TermFilter.Term term && !term.isPrefix())) {
-      return true;
-    }
     List<byte[]> rowEntryKeys = search.index().computeEntryKeys(row);
     for (int index = 0; index <= rangeIndex; index++) {
       KeyRange range = ranges.get(index);

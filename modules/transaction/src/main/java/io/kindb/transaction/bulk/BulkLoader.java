@@ -15,6 +15,7 @@ import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.DiskSpaceCheck;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetrySchedule;
 import io.kindb.kvclient.read.KeyReader;
@@ -37,12 +38,14 @@ import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.constraint.RowConditions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,11 @@ public final class BulkLoader implements BulkInsert {
     int sizeBytes;
   }
 
+  /** A row whose entries wait for a worker thread, and for space in the buffer. */
+  private record DeferredRow(Supplier<RowWrite.Put> creation, long work) {}
+
+  private record IndexedRow(RowWrite.Put put, List<List<byte[]>> entryKeysByIndex) {}
+
   private final Gateway gateway;
   private final ConstraintErrors errors;
   private final TableSchema table;
@@ -80,6 +88,8 @@ public final class BulkLoader implements BulkInsert {
   private final Int2ObjectMap<Batch> openBatches = new Int2ObjectOpenHashMap<>();
   private final Map<byte[], Write.PutRow> rowsByUniqueEntry = KeyMap.createLookupMap();
   private List<Batch> batches = new ArrayList<>();
+  private final ArrayDeque<DeferredRow> deferredRows = new ArrayDeque<>();
+  private long inlineWork;
   private long bufferedBytes;
   private long checkedVersion;
 
@@ -121,21 +131,60 @@ public final class BulkLoader implements BulkInsert {
   @Override
   public void addRow(@Nullable Object[] values, boolean limitsRowSize) {
     assignHiddenKey(table.getTable(), values, random);
-    RowWrite.Put put =
-        limitsRowSize
-            ? RowWrite.createPut(table, null, values, random)
-            : RowWrite.createInsertOfAnySize(table, values, random);
+    long stamp = random.nextLong();
+    Supplier<RowWrite.Put> creation =
+        () ->
+            limitsRowSize
+                ? RowWrite.createPut(table, null, values, () -> stamp)
+                : RowWrite.createInsertOfAnySize(table, values, () -> stamp);
+    long work = IndexSchema.estimateKeyWork(table.getIndexes(), values);
+    inlineWork += work;
+    if (inlineWork <= IndexSchema.MAX_INLINE_WORK) {
+      bufferRow(computeEntries(creation.get()));
+    } else {
+      deferredRows.add(new DeferredRow(creation, work));
+    }
+  }
+
+  /** Thread-safe. */
+  private IndexedRow computeEntries(RowWrite.Put put) {
+    var entryKeysByIndex = new ArrayList<List<byte[]>>(table.getIndexes().size());
+    for (IndexSchema index : table.getIndexes()) {
+      entryKeysByIndex.add(index.computeEntryKeys(put.row()));
+    }
+    return new IndexedRow(put, entryKeysByIndex);
+  }
+
+  private void bufferRow(IndexedRow row) {
+    RowWrite.Put put = row.put;
     var rowWrite = new Write.PutRow(put.row().key(), put.payload());
     addWrite(rowWrite, put.payload().length);
-    for (IndexSchema index : table.getIndexes()) {
-      byte[] uniqueKey = RowConditions.computeUniqueKey(index, put.row());
-      for (byte[] entryKey : index.computeEntryKeys(put.row())) {
+    for (int position = 0; position < row.entryKeysByIndex.size(); position++) {
+      byte[] uniqueKey =
+          RowConditions.computeUniqueKey(table.getIndexes().get(position), put.row());
+      for (byte[] entryKey : row.entryKeysByIndex.get(position)) {
         addWrite(new Write.PutEntry(entryKey), 0);
         if (uniqueKey != null && Arrays.equals(uniqueKey, Keys.getEntryPrefix(entryKey))) {
           rowsByUniqueEntry.put(entryKey, rowWrite);
         }
       }
     }
+  }
+
+  /** Buffers as many deferred rows as one turn of the event loop could have computed, or one. */
+  private Promise<Unit> bufferDeferredRows() {
+    var rows = new ArrayList<DeferredRow>();
+    long work = 0;
+    while (!deferredRows.isEmpty() && work <= IndexSchema.MAX_INLINE_WORK) {
+      rows.add(deferredRows.remove());
+      work += rows.getLast().work;
+    }
+    return IndexWork.forEach(
+        gateway.loop(),
+        rows,
+        DeferredRow::work,
+        row -> computeEntries(row.creation.get()),
+        (_, row) -> bufferRow(row));
   }
 
   static void assignHiddenKey(Table table, @Nullable Object[] values, RandomGenerator random) {
@@ -162,11 +211,22 @@ public final class BulkLoader implements BulkInsert {
 
   @Override
   public Promise<Unit> awaitCapacity() {
-    return bufferedBytes < reservation.getSizeBytes() ? Promise.done() : flushRows();
+    inlineWork = 0;
+    return Promise.repeatWhile(
+        () -> {
+          if (bufferedBytes >= reservation.getSizeBytes() && bufferedBytes > 0) {
+            return commitBuffer().map(_ -> true);
+          }
+          return deferredRows.isEmpty() ? Promise.of(false) : bufferDeferredRows().map(_ -> true);
+        });
   }
 
   @Override
   public Promise<Unit> flushRows() {
+    return awaitCapacity().then(_ -> commitBuffer());
+  }
+
+  private Promise<Unit> commitBuffer() {
     List<Batch> flushed = batches;
     batches = new ArrayList<>();
     openBatches.clear();

@@ -17,6 +17,7 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -34,6 +35,9 @@ public record EditApplier(Gateway gateway, ConstraintErrors errors, String token
   /** A batch has several copies, and must leave most of the node's write buffers to its clients. */
   private static final int WRITE_BUFFER_DIVISOR = 16;
 
+  /** The values, their commit, and twice as much for the old rows and the index entries. */
+  private static final int RESERVED_BATCH_COUNT = 4;
+
   /** Returns the heap size up to which the values of one call, and its old rows, should grow. */
   public long getMaxBatchBytes() {
     return Math.min(
@@ -44,10 +48,21 @@ public record EditApplier(Gateway gateway, ConstraintErrors errors, String token
 
   /**
    * Commits {@code edits} atomically, as if in their order. Fails with 55000 if an old row is
-   * missing, with 23505 if a key is taken, and with 54000 if the old rows exceed {@code
-   * maxStoredBytes}.
+   * missing, with 23505 if a key is taken, and with 54000 if the old rows and the index entries
+   * exceed {@code maxStoredBytes}.
    */
   public Promise<Unit> applyEdits(List<RowEdit> edits, long maxStoredBytes) {
+    EventLoop loop = gateway.loop();
+    return loop.getMemoryBudget()
+        .createReservation(MemoryClass.WRITE_BUFFERS)
+        .runWithSize(
+            loop,
+            RESERVED_BATCH_COUNT * getMaxBatchBytes(),
+            /* waitCheck= */ null,
+            () -> commitEdits(edits, maxStoredBytes));
+  }
+
+  private Promise<Unit> commitEdits(List<RowEdit> edits, long maxStoredBytes) {
     var retries = new RetrySchedule(gateway);
     TransactionId age = gateway.committer().createTransactionId();
     return Promise.repeatWhile(

@@ -2,6 +2,7 @@ package io.kindb.transaction.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.EntryChanges;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
@@ -11,7 +12,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
-import io.kindb.kvclient.Slices;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
@@ -30,7 +31,9 @@ import io.kindb.transaction.migration.TableScan;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The stored rows that a list of edits concerns, and the net effect of those edits on them. */
@@ -47,6 +50,11 @@ final class EditedRows {
       this.key = key;
     }
   }
+
+  private record SlotWrites(RowWrite.@Nullable Put put, List<EntryChanges> entryChanges) {}
+
+  /** An entry is held in the commit, in its message and in the log entry. */
+  private static final int ENTRY_COPY_COUNT = 3;
 
   private final ConstraintErrors errors;
   private final EventLoop loop;
@@ -126,11 +134,16 @@ final class EditedRows {
   private void setStoredRow(Slot slot, Row row) {
     slot.storedRow = row;
     slot.values = row.values();
-    storedBytes += HeapSizes.estimateRowBytes(row.values());
+    addHeapBytes(HeapSizes.estimateRowBytes(row.values()));
+  }
+
+  private void addHeapBytes(long byteCount) {
+    storedBytes += byteCount;
     if (storedBytes > maxStoredBytes) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the edited rows exceed %d bytes".formatted(maxStoredBytes));
+          "the old rows and the index entries of the edits exceed %d bytes"
+              .formatted(maxStoredBytes));
     }
   }
 
@@ -172,10 +185,19 @@ final class EditedRows {
     }
   }
 
-  /** Adds the net effect. A delete and an insert of one key become an update. */
+  /**
+   * Adds the net effect. A delete and an insert of one key become an update. Fails with 54000 if
+   * the index entries and the old rows exceed {@code maxStoredBytes}.
+   */
   Promise<Unit> addWrites(CommitRequest request) {
     List<Slot> slots = slotsByKey.values().stream().filter(slot -> slot.isEdited).toList();
-    return Slices.forEach(loop, slots, slot -> addSlotWrites(request, slot))
+    var random = new SplittableRandom(loop.getRandom().nextLong());
+    return IndexWork.forEach(
+            loop,
+            slots,
+            EditedRows::estimateKeyWork,
+            slot -> computeWrites(slot, random),
+            (slot, writes) -> addSlotWrites(request, slot, writes))
         .map(
             _ -> {
               for (byte[] key : putsByUniqueKey.keySet()) {
@@ -187,12 +209,28 @@ final class EditedRows {
             });
   }
 
-  private void addSlotWrites(CommitRequest request, Slot slot) {
-    Row stored = slot.storedRow;
+  private static long estimateKeyWork(Slot slot) {
+    List<IndexSchema> indexes = slot.table.getIndexes();
+    return IndexSchema.estimateKeyWork(indexes, slot.values)
+        + (slot.storedRow == null
+            ? 0
+            : IndexSchema.estimateKeyWork(indexes, slot.storedRow.values()));
+  }
+
+  private static SlotWrites computeWrites(Slot slot, RandomGenerator random) {
     RowWrite.Put put =
         slot.values == null
             ? null
-            : RowWrite.createPut(slot.table, stored, slot.values, loop.getRandom());
+            : RowWrite.createPut(slot.table, slot.storedRow, slot.values, random);
+    return new SlotWrites(
+        put,
+        RowConditions.computeEntryChanges(
+            slot.table, slot.storedRow, put == null ? null : put.row()));
+  }
+
+  private void addSlotWrites(CommitRequest request, Slot slot, SlotWrites writes) {
+    Row stored = slot.storedRow;
+    RowWrite.Put put = writes.put;
     if (stored == null && put == null) {
       return;
     }
@@ -207,8 +245,9 @@ final class EditedRows {
                 put == null ? RowLockMode.DELETE : RowLockMode.UPDATE));
     request.addWrite(
         put == null ? new Write.RemoveRow(slot.key) : new Write.PutRow(slot.key, put.payload()));
-    RowConditions.addEntryWrites(
-        request, slot.table, slot.key, stored, put == null ? null : put.row());
+    long previousEntryBytes = request.getEntryBytes();
+    RowConditions.addEntryWrites(request, slot.table, slot.key, writes.entryChanges);
+    addHeapBytes(ENTRY_COPY_COUNT * (request.getEntryBytes() - previousEntryBytes));
     for (IndexSchema index : slot.table.getIndexes()) {
       byte[] oldKey = stored == null ? null : RowConditions.computeUniqueKey(index, stored);
       if (oldKey != null) {

@@ -1,6 +1,7 @@
 package io.kindb.transaction.constraint;
 
 import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
@@ -100,10 +101,13 @@ final class CommitPlan {
         .runPass(conditions, condition -> addCondition(scope, request, condition))
         .then(
             _ ->
-                buffer.runPass(
+                IndexWork.forEach(
+                    buffer.getLoop(),
                     deltas,
-                    delta -> {
-                      RowConditions.addDelta(scope, request, delta);
+                    RowConditions::estimateKeyWork,
+                    RowConditions::computeEntryChanges,
+                    (delta, entryChanges) -> {
+                      RowConditions.addDelta(scope, request, delta, entryChanges);
                       buffer.checkCapacity(0, 0, request);
                     }))
         .map(

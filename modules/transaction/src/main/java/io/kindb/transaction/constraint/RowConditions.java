@@ -16,6 +16,7 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,20 +66,48 @@ public final class RowConditions {
   }
 
   static void addInsert(CommitRequest request, TableSchema table, Row row, byte[] payload) {
+    addInsertedRow(request, row, payload);
+    addEntryWrites(request, table, row.key(), computeEntryChanges(table, null, row));
+  }
+
+  private static void addInsertedRow(CommitRequest request, Row row, byte[] payload) {
     request.addCondition(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE));
     request.addWrite(new Write.PutRow(row.key(), payload));
     request.recordNewData();
-    addEntryWrites(request, table, row.key(), null, row);
   }
 
-  /** {@code delta} must span all changes of its key. */
-  static void addDelta(WriteScope scope, CommitRequest request, RowDelta delta) {
+  /** The leader finds the entries of a row that it replaces with a tombstone. Thread-safe. */
+  static List<EntryChanges> computeEntryChanges(RowDelta delta) {
+    RowChange change = delta.change();
+    return change.kind().createsTombstone()
+        ? List.of()
+        : computeEntryChanges(delta.table(), change.base(), change.row());
+  }
+
+  static long estimateKeyWork(RowDelta delta) {
+    RowChange change = delta.change();
+    return change.kind().createsTombstone() || hasSameEntries(change.base(), change.row())
+        ? 0
+        : estimateKeyWork(delta.table(), change.base())
+            + estimateKeyWork(delta.table(), change.row());
+  }
+
+  private static long estimateKeyWork(TableSchema table, @Nullable Row row) {
+    return row == null ? 0 : IndexSchema.estimateKeyWork(table.getIndexes(), row.values());
+  }
+
+  /**
+   * {@code delta} must span all changes of its key, and {@code entryChanges} must be its {@link
+   * #computeEntryChanges}.
+   */
+  static void addDelta(
+      WriteScope scope, CommitRequest request, RowDelta delta, List<EntryChanges> entryChanges) {
     RowChange change = delta.change();
     byte[] key = change.key();
     Row base = change.base();
     if (base == null && change.kind() == Kind.PUT) {
-      addInsert(
-          request, delta.table(), requireNonNull(change.row()), requireNonNull(change.payload()));
+      addInsertedRow(request, requireNonNull(change.row()), requireNonNull(change.payload()));
+      addEntryWrites(request, delta.table(), key, entryChanges);
       return;
     }
     if (base == null && change.kind() != Kind.BLIND_DELETE) {
@@ -105,9 +134,7 @@ public final class RowConditions {
     if (change.kind() == Kind.PUT && assignsValue(change)) {
       request.recordNewData();
     }
-    if (!change.kind().createsTombstone()) {
-      addEntryWrites(request, delta.table(), key, base, change.row());
-    }
+    addEntryWrites(request, delta.table(), key, entryChanges);
   }
 
   private static boolean assignsValue(RowChange update) {
@@ -134,24 +161,35 @@ public final class RowConditions {
             base.creationStamp(), removal == null ? row.key() : null, row.creationStamp());
   }
 
+  /** Returns the changes of each index of {@code table}, or none at all. Thread-safe. */
+  public static List<EntryChanges> computeEntryChanges(
+      TableSchema table, @Nullable Row oldRow, @Nullable Row newRow) {
+    if (hasSameEntries(oldRow, newRow)) {
+      return List.of();
+    }
+    var entryChanges = new ArrayList<EntryChanges>(table.getIndexes().size());
+    for (IndexSchema index : table.getIndexes()) {
+      entryChanges.add(index.computeEntryChanges(oldRow, newRow));
+    }
+    return entryChanges;
+  }
+
+  private static boolean hasSameEntries(@Nullable Row oldRow, @Nullable Row newRow) {
+    return oldRow != null
+        && newRow != null
+        && oldRow.creationStamp() == newRow.creationStamp()
+        && Arrays.equals(oldRow.columnStamps(), newRow.columnStamps());
+  }
+
   /**
    * An index that is delete-only loses the old entry and gets no new one. A UNIQUE entry is removed
    * by the commit itself, since it would refuse the next writer of its key.
    */
   public static void addEntryWrites(
-      CommitRequest request,
-      TableSchema table,
-      byte[] rowKey,
-      @Nullable Row oldRow,
-      @Nullable Row newRow) {
-    if (oldRow != null
-        && newRow != null
-        && oldRow.creationStamp() == newRow.creationStamp()
-        && Arrays.equals(oldRow.columnStamps(), newRow.columnStamps())) {
-      return;
-    }
-    for (IndexSchema index : table.getIndexes()) {
-      EntryChanges changes = index.computeEntryChanges(oldRow, newRow);
+      CommitRequest request, TableSchema table, byte[] rowKey, List<EntryChanges> entryChanges) {
+    for (int position = 0; position < entryChanges.size(); position++) {
+      IndexSchema index = table.getIndexes().get(position);
+      EntryChanges changes = entryChanges.get(position);
       for (byte[] oldEntry : changes.removedKeys()) {
         if (index.isUnique()) {
           request.addWrite(new Write.RemoveEntry(oldEntry));
