@@ -29,6 +29,7 @@ public final class Schema {
   private final Set<Integer> unscannedIndexIds;
   private final List<Integer> exclusiveTableIds;
   private final Set<Integer> orderedIndexIds;
+  private final List<Publication> publications;
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
   public Schema(Catalog catalog, int partitionCount) {
@@ -52,6 +53,7 @@ public final class Schema {
             .filter(index -> index.kind() == Index.Kind.ORDERED)
             .map(Index::id)
             .collect(Collectors.toSet());
+    publications = catalog.streamObjects(Publication.class).toList();
     this.partitionCount = partitionCount;
     tablesById = new LinkedHashMap<>();
     publicTablesByName = new HashMap<>();
@@ -93,6 +95,7 @@ public final class Schema {
     catalog = original.catalog;
     exclusiveTableIds = original.exclusiveTableIds;
     orderedIndexIds = original.orderedIndexIds;
+    publications = original.publications;
     partitionCount = original.partitionCount;
     tablesById = original.tablesById;
     publicTablesByName = original.publicTablesByName;
@@ -138,6 +141,20 @@ public final class Schema {
   /** See {@link CopyMark#exclusiveTableIds}. */
   public List<Integer> listExclusiveTableIds() {
     return exclusiveTableIds;
+  }
+
+  /** Returns the publications of all databases. */
+  public List<Publication> listPublications() {
+    return publications;
+  }
+
+  public boolean isPublished(TableSchema table) {
+    for (Publication publication : publications) {
+      if (publication.includesTable(table.getTable())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public Catalog getCatalog() {

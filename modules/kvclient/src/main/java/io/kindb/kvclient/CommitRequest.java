@@ -1,9 +1,12 @@
 package io.kindb.kvclient;
 
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
+
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Codec;
@@ -37,6 +40,7 @@ public final class CommitRequest {
   private static final int MIN_ENCODED_WRITE_COUNT = 512;
   private static final Codec<Condition> CONDITION_CODEC = RecordCodec.create(Condition.class);
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
+  private static final Codec<RowEvent> EVENT_CODEC = RecordCodec.create(RowEvent.class);
 
   private final FenceTag tag;
   private final WorkClass workClass;
@@ -44,6 +48,7 @@ public final class CommitRequest {
   private IntSet deletingPartitionIds = IntSets.EMPTY_SET;
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private Int2ObjectMap<DeleteIntent> deleteIntentsByPartitionId = Int2ObjectMaps.emptyMap();
+  private Int2ObjectMap<List<RowEvent>> eventsByPartitionId = Int2ObjectMaps.emptyMap();
   private int writeCount;
   private long entryBytes;
   private int sortedCount;
@@ -95,6 +100,26 @@ public final class CommitRequest {
 
   @Nullable DeleteIntent findDeleteIntent(int partitionId) {
     return deleteIntentsByPartitionId.get(partitionId);
+  }
+
+  /** Gives {@code event} to the partition of {@code rowKey}. Must follow all writes. */
+  public void addEvent(byte[] rowKey, RowEvent event) {
+    int partitionId = Keys.getPartitionId(rowKey);
+    checkLocalInvariant(
+        participants.containsKey(partitionId),
+        "partitionId=%d has an event, but is no participant",
+        partitionId);
+    if (eventsByPartitionId.isEmpty()) {
+      eventsByPartitionId = new Int2ObjectOpenHashMap<>(2);
+    }
+    eventsByPartitionId
+        .computeIfAbsent(
+            partitionId, _ -> isLarge() ? new EncodedList<>(EVENT_CODEC) : new ArrayList<>(2))
+        .add(event);
+  }
+
+  List<RowEvent> listEvents(int partitionId) {
+    return eventsByPartitionId.getOrDefault(partitionId, List.of());
   }
 
   /** States that the transaction inserts a row, or sets a column to a value other than NULL. */

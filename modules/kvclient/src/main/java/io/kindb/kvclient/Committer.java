@@ -146,7 +146,8 @@ public final class Committer {
               request.isCascadeAwaited() && participantIds.length == 1,
               request.hasCascadePermit(),
               request.countDeletingPartitions(participant.partitionId()),
-              request.findDeleteIntent(participant.partitionId()));
+              request.findDeleteIntent(participant.partitionId()),
+              request.listEvents(participant.partitionId()));
       Promise<Vote> vote = router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
           (response, failure) -> {

@@ -69,7 +69,8 @@ abstract class PartitionTestBase {
         /* awaitsCascade= */ false,
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
-        /* deleteIntent= */ null);
+        /* deleteIntent= */ null,
+        /* events= */ List.of());
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -143,7 +144,8 @@ abstract class PartitionTestBase {
         request.awaitsCascade(),
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
-        /* deleteIntent= */ null);
+        /* deleteIntent= */ null,
+        /* events= */ List.of());
   }
 
   long prepare(Prepare request) {

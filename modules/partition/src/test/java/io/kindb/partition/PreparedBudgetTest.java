@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The test partition's budget is 1 MiB, and a row of these transactions counts as 110 bytes. */
@@ -90,6 +91,7 @@ class PreparedBudgetTest extends PartitionTestBase {
         first.awaitsCascade(),
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
-        /* deleteIntent= */ null);
+        /* deleteIntent= */ null,
+        /* events= */ List.of());
   }
 }

@@ -173,6 +173,7 @@ class RowLockProtocolTest extends PartitionTestBase {
         request.awaitsCascade(),
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
-        /* deleteIntent= */ null);
+        /* deleteIntent= */ null,
+        /* events= */ List.of());
   }
 }

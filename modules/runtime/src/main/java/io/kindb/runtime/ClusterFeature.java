@@ -18,11 +18,17 @@ public enum ClusterFeature {
   /** A reader of a change log can decline a page that exceeds its size. */
   BOUNDED_LOG_PAGES(6),
 
+  /** A full metadata log keeps the catalog versions of its oldest commands, and so its holds. */
+  CATALOG_HISTORY(6),
+
   /** A group stores its entries with timestamps while a backup or another reader holds its log. */
   CHANGE_LOG(5),
 
   /** A checksum names its log entry, since a repeated request has several. */
   CHECKSUM_PROPOSAL_IDS(5),
+
+  /** The versions around a block's decision list the elements that its publication changes. */
+  COMMITTING_ELEMENTS(6),
 
   /** A node announces that it closes an idle connection, which is then no failure. */
   CONNECTION_RETIREMENT(5),
@@ -97,6 +103,9 @@ public enum ClusterFeature {
 
   /** The catalog has functions and triggers. */
   ROUTINES(5),
+
+  /** A commit logs each statement's changes of its published rows, besides its net effect. */
+  ROW_EVENTS(6),
 
   /** Images and snapshots list the terms of compacted entries, which reveal a divergence. */
   TERM_HISTORY(5),

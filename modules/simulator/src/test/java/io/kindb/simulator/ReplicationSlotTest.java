@@ -1,5 +1,6 @@
 package io.kindb.simulator;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.kindb.simulator.runtime.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,28 @@ class ReplicationSlotTest extends SlotTestBase {
           });
     }
     assertThat(readStatusAfterCleanup()).isEqualTo("reserved");
+  }
+
+  @Test
+  void idleSlotOutlastsAMigrationThatFillsTheMetadataLog() {
+    String columns =
+        IntStream.range(0, 100).mapToObj("column_%d text"::formatted).collect(joining(", "));
+    List<String> tableNames = IntStream.range(0, 100).mapToObj(n -> "table_" + n).toList();
+    connection.query("INSERT INTO items VALUES (1)");
+    connection.query("ALTER TABLE items RENAME TO goods");
+    connection.query("INSERT INTO goods VALUES (2)");
+    tableNames.forEach(name -> connection.query("CREATE TABLE %s (%s)".formatted(name, columns)));
+    connection.query("BEGIN");
+    tableNames.forEach(name -> connection.query("CREATE INDEX ON %s (column_0)".formatted(name)));
+    connection.query("COMMIT");
+    connection.query("INSERT INTO goods VALUES (3)");
+    simulation.runFor(60_000);
+    IntStream.range(0, cluster.getNodeCount()).forEach(cluster::killNode);
+    IntStream.range(0, cluster.getNodeCount()).forEach(cluster::startNode);
+    cluster.waitUntilReady();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly("INSERT items 1", "INSERT goods 2", "INSERT goods 3");
   }
 
   @Test

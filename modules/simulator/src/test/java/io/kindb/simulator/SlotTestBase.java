@@ -1,6 +1,7 @@
 package io.kindb.simulator;
 
 import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.Row;
 import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.ReplicationSlot;
 import io.kindb.control.stream.ReplicationSlots;
@@ -40,9 +41,15 @@ abstract class SlotTestBase {
     return readTransactions(nodeIndex, reader).stream().flatMap(List::stream).toList();
   }
 
-  /** Reads up to the current LSN. */
   List<List<String>> readTransactions(int nodeIndex, SlotReader reader) {
-    var transactions = new ArrayList<List<String>>();
+    return readDecodedTransactions(nodeIndex, reader).stream()
+        .map(transaction -> transaction.changes().stream().map(SlotTestBase::formatChange).toList())
+        .toList();
+  }
+
+  /** Reads up to the current LSN. */
+  List<DecodedTransaction> readDecodedTransactions(int nodeIndex, SlotReader reader) {
+    var transactions = new ArrayList<DecodedTransaction>();
     long endLsn = runOnNode(nodeIndex, ReplicationSlots::readCurrentLsn);
     runOnNode(
         nodeIndex,
@@ -52,23 +59,17 @@ abstract class SlotTestBase {
                     reader
                         .readTransactions(
                             transaction -> {
-                              var lines = new ArrayList<String>();
-                              transactions.add(lines);
-                              for (DecodedTransaction.Change change : transaction.changes()) {
-                                lines.add(
-                                    "%s %s %s"
-                                        .formatted(
-                                            change.getOperation(),
-                                            change.table().getTable().name(),
-                                            (change.newValue() == null
-                                                    ? change.decodeOldRow().values()
-                                                    : change.decodeNewRow().values())
-                                                [0]));
-                              }
+                              transactions.add(transaction);
                               return Promise.done();
                             })
                         .map(lsn -> lsn < endLsn)));
     return transactions;
+  }
+
+  private static String formatChange(DecodedTransaction.Change change) {
+    Row row = change.newValue() == null ? change.decodeOldRow() : change.decodeNewRow();
+    return "%s %s %s"
+        .formatted(change.getOperation(), change.table().getTable().name(), row.values()[0]);
   }
 
   <T> T runOnNode(int nodeIndex, Function<ReplicationSlots, Promise<T>> operation) {

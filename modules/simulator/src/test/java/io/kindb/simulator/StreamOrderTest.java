@@ -3,6 +3,8 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.control.stream.Lsns;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -101,6 +103,51 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
+  void restartLsnDoesNotPassADelayedDeleteOfTheLastConfirmedTransaction() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    SlotReader reader = openSlot(1);
+    simulation.runFor(1_000);
+    assertThat(readChanges(1, reader)).isEmpty();
+    finishCascade();
+    DecodedTransaction last = readDecodedTransactions(1, reader).getLast();
+    runOnNode(
+        1,
+        _ -> {
+          reader.confirmLsn(last.source().getEndLsn());
+          return reader.close();
+        });
+
+    assertThat(
+            connection.query(
+                "SELECT restart_lsn <= '%s' FROM pg_replication_slots"
+                    .formatted(Lsns.formatLsn(last.changes().getLast().lsn()))))
+        .containsExactly(List.of(true));
+  }
+
+  @Test
+  void deleteIsNotDelayedByACascadeThatCannotReachItsChildren() {
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY); CREATE TABLE marks (label_id int REFERENCES labels);
+        INSERT INTO labels VALUES (4)""");
+    deleteWithStalledCascade("DELETE FROM labels; DELETE FROM projects");
+
+    assertThat(readChanges(1, openSlot(1))).containsExactly("INSERT labels 4", "DELETE labels 4");
+  }
+
+  @Test
+  void delayedDeletePrecedesTheRenameOfItsTable() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("DELETE FROM users");
+    connection.query("ALTER TABLE users RENAME TO members");
+    connection.query("INSERT INTO members VALUES (5, 'b')");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsSubsequence("DELETE projects 1", "DELETE users 1", "INSERT members 5");
+  }
+
+  @Test
   void replacedKeyOutlastsTheReferenceThatItsCascadeExempts() {
     connection.query(
         """
@@ -111,20 +158,26 @@ class StreamOrderTest extends SlotTestBase {
         "BEGIN; UPDATE tasks SET id = 6 WHERE id = 4; DELETE FROM projects; COMMIT");
     finishCascade();
 
-    assertThat(readChanges(1, openSlot(1)))
-        .containsSubsequence("DELETE links 5", "DELETE tasks 4", "DELETE projects 1");
+    assertThat(readTransactions(1, openSlot(1)).getLast())
+        .containsSubsequence("DELETE links 5", "UPDATE tasks 6", "DELETE projects 1");
   }
 
   @Test
-  void danglingDeferredReferenceOfACascadedRowIsNeverSent() {
+  void danglingDeferredReferenceOfACascadedRowEndsWithItsTransaction() {
     connection.query(
         """
         CREATE TABLE links (id int PRIMARY KEY, task_id int REFERENCES tasks ON DELETE CASCADE,
           user_id int REFERENCES users DEFERRABLE INITIALLY DEFERRED)""");
     connection.query("BEGIN; INSERT INTO links VALUES (5, 2, 99); DELETE FROM projects; COMMIT");
 
-    assertThat(readChanges(1, openSlot(1)))
-        .containsExactly("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1");
+    assertThat(readTransactions(1, openSlot(1)))
+        .containsExactly(
+            List.of(
+                "INSERT links 5",
+                "DELETE comments 3",
+                "DELETE links 5",
+                "DELETE tasks 2",
+                "DELETE projects 1"));
   }
 
   @Test
@@ -198,24 +251,20 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
-  void onlyUpdatesThatExchangeImmediateUniqueValuesAreSplit() {
+  void onlyUpdatesThatExchangeImmediateUniqueValuesNeedATemporaryOne() {
     connection.query(
         "CREATE TABLE cards (id int PRIMARY KEY, slot int UNIQUE, rank int UNIQUE DEFERRABLE)");
     connection.query("INSERT INTO cards SELECT i, i, i FROM generate_series(1, 4) i");
     connection.query("UPDATE cards SET rank = 5 - rank");
-    connection.query(
-        "BEGIN; UPDATE cards SET slot = -slot; UPDATE cards SET slot = 1 - slot; COMMIT");
-    connection.query(
-        "BEGIN; UPDATE cards SET slot = -slot WHERE id < 3; UPDATE cards SET slot = 5 + slot WHERE id < 3; COMMIT");
+    connection.query("UPDATE cards SET slot = slot + 1");
+    connection.query("UPDATE cards SET slot = 5 - slot WHERE id < 3");
 
     List<List<String>> transactions = readTransactions(1, openSlot(1));
 
     assertThat(transactions.get(1)).hasSize(4).allMatch(line -> line.startsWith("UPDATE"));
     assertThat(transactions.get(2))
         .containsExactly("UPDATE cards 4", "UPDATE cards 3", "UPDATE cards 2", "UPDATE cards 1");
-    assertThat(transactions.get(3))
-        .extracting(line -> line.split(" ", 2)[0])
-        .containsExactly("DELETE", "DELETE", "INSERT", "INSERT");
+    assertThat(transactions.get(3)).hasSize(3).allMatch(line -> line.startsWith("UPDATE"));
   }
 
   @Test

@@ -195,7 +195,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   private Promise<Unit> applyStage(
       StatementStage stage, StatementSettings settings, Promise<Unit> cancellation) {
     return staging
-        .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
+        .expandDeletes(stage.listExpandedTableIds(), settings.cancellation())
         .then(
             _ ->
                 Parallel.forEach(

@@ -3,6 +3,8 @@ package io.kindb.control.metadata;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.Since;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
@@ -13,25 +15,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The change log of the metadata group: its state at the oldest hold, and the commands since. It is
- * small, so it stays in memory and in the checkpoint (L1). Without a hold it is empty.
+ * small, so it stays in memory and in the checkpoint (L1). Without a hold it is empty. If the
+ * commands outgrow their limit, only a {@link CatalogHistory} remains of the oldest.
  */
 public final class MetadataLog {
   record Entry(long timestamp, MetadataCommand command, int sizeBytes) {}
 
   record Image(
-      MetadataState baseState, List<Entry> entries, SortedMap<Long, Long> timestampsByHolderId) {}
+      MetadataState baseState,
+      List<Entry> entries,
+      SortedMap<Long, Long> timestampsByHolderId,
+      @Since(6) CatalogHistory.@Nullable Image history) {}
 
-  /** Above this size of its commands, the log releases its oldest hold. */
+  /** Above this size of its commands, the log drops the oldest. */
   private static final long MAX_SIZE_BYTES = 16 << 20;
+
+  /** Above this size of its history, the log releases its oldest hold. */
+  private static final long MAX_HISTORY_BYTES = 32 << 20;
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final SortedMap<Long, Long> timestampsByHolderId = new TreeMap<>();
   private @Nullable MetadataState baseState;
+
+  /** Ends at {@code baseState}. It is null unless a hold precedes that. */
+  private @Nullable CatalogHistory history;
+
   private long sizeBytes;
 
   MetadataLog(@Nullable Image image) {
     if (image != null) {
       baseState = image.baseState;
+      history = image.history == null ? null : new CatalogHistory(image.history, image.baseState);
       image.entries.forEach(this::addEntry);
       timestampsByHolderId.putAll(image.timestampsByHolderId);
     }
@@ -39,7 +53,7 @@ public final class MetadataLog {
 
   /** Returns the state at {@code timestamp}, or null if the hold does not cover it (L4). */
   public @Nullable MetadataState findState(long holderId, long timestamp) {
-    if (timestamp < timestampsByHolderId.getOrDefault(holderId, Long.MAX_VALUE)) {
+    if (!hasCommandsAfter(holderId, timestamp)) {
       return null;
     }
     MetadataState state = requireNonNull(baseState);
@@ -57,7 +71,7 @@ public final class MetadataLog {
    */
   public @Nullable List<MetadataCommand.Stamped> findCommands(
       long holderId, long afterTimestamp, long endTimestamp) {
-    if (afterTimestamp < timestampsByHolderId.getOrDefault(holderId, Long.MAX_VALUE)) {
+    if (!hasCommandsAfter(holderId, afterTimestamp)) {
       return null;
     }
     return entries.stream()
@@ -74,6 +88,10 @@ public final class MetadataLog {
     if (!timestampsByHolderId.containsKey(holderId)) {
       return null;
     }
+    Catalog earlier = history == null ? null : history.findCatalog(version);
+    if (earlier != null) {
+      return earlier;
+    }
     MetadataState state = requireNonNull(baseState);
     for (Iterator<Entry> later = entries.iterator(); state.getCatalogVersion() < version; ) {
       if (!later.hasNext()) {
@@ -88,7 +106,11 @@ public final class MetadataLog {
   @Nullable Image createImage() {
     return baseState == null
         ? null
-        : new Image(baseState, List.copyOf(entries), new TreeMap<>(timestampsByHolderId));
+        : new Image(
+            baseState,
+            List.copyOf(entries),
+            new TreeMap<>(timestampsByHolderId),
+            history == null ? null : history.createImage());
   }
 
   /** {@code state} is the result of the command. */
@@ -108,10 +130,24 @@ public final class MetadataLog {
     } else if (baseState != null) {
       addEntry(new Entry(stamped.timestamp(), stamped.command(), commandBytes));
     }
-    while (sizeBytes > MAX_SIZE_BYTES) {
+    while (sizeBytes > MAX_SIZE_BYTES
+        && ClusterFeature.CATALOG_HISTORY.isActiveIn(state.image().topology().clusterVersion())) {
+      if (history == null) {
+        history = new CatalogHistory(requireNonNull(baseState));
+      }
+      long timestamp = entries.getFirst().timestamp;
+      history.addState(timestamp, removeFirstEntry());
+    }
+    while (sizeBytes > MAX_SIZE_BYTES
+        || (history != null && history.getSizeBytes() > MAX_HISTORY_BYTES)) {
       timestampsByHolderId.values().remove(Collections.min(timestampsByHolderId.values()));
       trimEntries();
     }
+  }
+
+  private boolean hasCommandsAfter(long holderId, long timestamp) {
+    return timestamp >= timestampsByHolderId.getOrDefault(holderId, Long.MAX_VALUE)
+        && (history == null || timestamp >= history.getEndTimestamp());
   }
 
   private void addEntry(Entry entry) {
@@ -122,15 +158,27 @@ public final class MetadataLog {
   private void trimEntries() {
     if (timestampsByHolderId.isEmpty()) {
       baseState = null;
+      history = null;
       entries.clear();
       sizeBytes = 0;
       return;
     }
     long trimmedTimestamp = Collections.min(timestampsByHolderId.values());
-    while (!entries.isEmpty() && entries.getFirst().timestamp <= trimmedTimestamp) {
-      Entry entry = entries.remove();
-      sizeBytes -= entry.sizeBytes;
-      baseState = requireNonNull(baseState).withCommand(entry.command);
+    if (history != null && trimmedTimestamp < history.getEndTimestamp()) {
+      history.trimRevisions(trimmedTimestamp);
+      return;
     }
+    history = null;
+    while (!entries.isEmpty() && entries.getFirst().timestamp <= trimmedTimestamp) {
+      removeFirstEntry();
+    }
+  }
+
+  /** Returns the new base state. */
+  private MetadataState removeFirstEntry() {
+    Entry entry = entries.remove();
+    sizeBytes -= entry.sizeBytes;
+    baseState = requireNonNull(baseState).withCommand(entry.command);
+    return baseState;
   }
 }

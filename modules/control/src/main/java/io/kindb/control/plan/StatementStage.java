@@ -107,6 +107,13 @@ public final class StatementStage {
     return tableIds;
   }
 
+  /** Returns the tables in which the block's cascades must have ended before the statement. */
+  public Set<Integer> listExpandedTableIds() {
+    Set<Integer> tableIds = listChangedTableIds();
+    tableIds.addAll(new StreamedChanges(previous, change.view()).listRepublishedTableIds());
+    return tableIds;
+  }
+
   /** Returns {@link StagedCatalog#alteredTableIds} after the statement. */
   public Set<Integer> listAlteredTableIds() {
     var tableIds = new TreeSet<>(previous.alteredTableIds());
@@ -147,6 +154,8 @@ public final class StatementStage {
     writtenTableIds.addAll(bufferedTableIds);
     var works = new ArrayList<>(change.works());
     works.forEach(this::classifyCopy);
+    new StreamedChanges(previous, change.view())
+        .checkStatement(id -> writtenTableIds.contains(id) && !copyIdsBySourceId.containsKey(id));
     shareAdditions(renamer);
     delta.foreignKeys().stream()
         .filter(this::needsValidation)

@@ -10,15 +10,17 @@ import io.kindb.catalog.StreamProperties;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.job.CommitDecision;
+import io.kindb.control.stream.ChangeReplayer.ReplayedChange;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.runtime.Promise;
+import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,9 @@ final class ChangeDecoder {
   private final SlotHold hold;
   private final int databaseId;
   private final List<String> publicationNames;
+  private final Catalog latestCatalog;
+  private final long startLsn;
   private final Runnable cancellationCheck;
-  private final Map<Integer, Set<Publication.Operation>> operationsByTableId = new HashMap<>();
 
   /** Null for a slot in plain commit order. */
   private final @Nullable DeleteDelayer delayer;
@@ -39,18 +42,23 @@ final class ChangeDecoder {
   private List<DelayedDelete> initialDeletes;
 
   private @Nullable Schema schema;
+  private @Nullable PublicationFilter filter;
 
   /** Never decreases, although the commits of two adjacent versions interleave (I14). */
   private long catalogVersion;
 
+  /** The consumer does not get the transactions that have committed below {@code startLsn}. */
   ChangeDecoder(
       SlotHold hold,
       ReplicationSlot slot,
       List<String> publicationNames,
+      long startLsn,
       Runnable cancellationCheck) {
     this.hold = hold;
     databaseId = slot.databaseId();
     this.publicationNames = publicationNames;
+    latestCatalog = hold.gateway().getLatestSchema().getCatalog(databaseId);
+    this.startLsn = startLsn;
     catalogVersion = slot.position().catalogVersion();
     delayer = slot.delaysDeletes() ? new DeleteDelayer() : null;
     initialDeletes = slot.position().delayedDeletes();
@@ -87,13 +95,19 @@ final class ChangeDecoder {
     // A migration commits under a transitional version, and the next one has its schema (I18).
     return advanceSchema(version)
         .then(
-            shared ->
-                isMigration && shared.getCatalog().transitional()
-                    ? advanceSchema(shared.getVersion() + 1)
-                        .then(
-                            view ->
-                                decodeRows(transaction, view, listTruncatedTables(shared, view)))
-                    : decodeRows(transaction, shared, List.of()));
+            shared -> {
+              PublicationFilter sharedFilter = requireNonNull(filter);
+              return isMigration && shared.getCatalog().transitional()
+                  ? advanceSchema(shared.getVersion() + 1)
+                      .then(
+                          view ->
+                              decodeRows(
+                                  transaction,
+                                  view,
+                                  sharedFilter,
+                                  listTruncatedTables(shared, view)))
+                  : decodeRows(transaction, shared, sharedFilter, List.of());
+            });
   }
 
   private Promise<Schema> advanceSchema(long version) {
@@ -116,28 +130,11 @@ final class ChangeDecoder {
                             fetched.getTable(Keys.getRelationId(delete.key())), delete));
                 initialDeletes = List.of();
               }
-              operationsByTableId.clear();
-              Catalog catalog = fetched.getCatalog(databaseId);
-              catalog
-                  .streamObjects(Publication.class)
-                  .filter(publication -> publicationNames.contains(publication.name()))
-                  .forEach(
-                      publication ->
-                          catalog.tables().stream()
-                              .filter(publication::includesTable)
-                              .forEach(
-                                  table ->
-                                      operationsByTableId
-                                          .computeIfAbsent(
-                                              table.id(),
-                                              _ -> EnumSet.noneOf(Publication.Operation.class))
-                                          .addAll(publication.operations())));
+              filter =
+                  new PublicationFilter(
+                      fetched.getCatalog(databaseId), publicationNames, latestCatalog);
               return fetched;
             });
-  }
-
-  private boolean isPublished(TableSchema table, Publication.Operation operation) {
-    return operationsByTableId.getOrDefault(table.getId(), Set.of()).contains(operation);
   }
 
   private List<TableSchema> listTruncatedTables(Schema shared, Schema view) {
@@ -151,68 +148,147 @@ final class ChangeDecoder {
         .filter(
             table -> {
               StreamProperties properties = table.getTable().streamProperties();
-              return isPublished(table, Publication.Operation.TRUNCATE)
+              return requireNonNull(filter).isPublished(table, Publication.Operation.TRUNCATE)
                   && properties.truncationVersion()
                       > versionsByStreamId.getOrDefault(properties.id(), 0L);
             })
         .toList();
   }
 
+  /** {@code initialFilter} is the one from before the transaction's own schema changes. */
   private Promise<DecodedTransaction> decodeRows(
-      LoggedTransaction transaction, Schema current, List<TableSchema> truncatedTables) {
-    var changes = new ArrayList<Change>();
-    boolean mayDelay = delayer != null && (!delayer.isEmpty() || transaction.hasTombstone());
-    long delayedLsn = transaction.commitLsn();
-    for (CommittedChange logged : transaction.changes()) {
-      for (CommittedChange.Row row : logged.rows()) {
-        TableSchema table = current.findTable(Keys.getRelationId(row.key()));
-        if (table == null || table.getTable().namespace().databaseId() != databaseId) {
-          continue;
-        }
-        if (mayDelay
-            && row.newValue() == null
-            && table.getTable().isVisible()
-            && !table.getChildEdges().isEmpty()) {
-          requireNonNull(delayer)
-              .addDelete(
-                  table,
-                  new DelayedDelete(
-                      --delayedLsn,
-                      logged.transactionId(),
-                      row.key(),
-                      requireNonNull(row.oldValue()),
-                      row.hasTombstone(),
-                      logged.cascadeId() == null && !row.hasTombstone(),
-                      isPublished(table, Publication.Operation.DELETE)));
-        } else {
-          changes.add(new Change(table, row.key(), row.oldValue(), row.newValue()));
+      LoggedTransaction transaction,
+      Schema current,
+      PublicationFilter initialFilter,
+      List<TableSchema> truncatedTables) {
+    PublicationFilter finalFilter = requireNonNull(filter);
+    List<ReplayedChange> replayed = ChangeReplayer.replayChanges(transaction, current, databaseId);
+    if (transaction.commitLsn() >= startLsn && needsPublications(replayed)) {
+      finalFilter.checkComplete();
+    }
+    Predicate<Change> isPublished =
+        change ->
+            change.target() == null
+                ? finalFilter.isPublished(change.table(), change.getOperation())
+                : initialFilter.includesAny(change.target().publicationIds())
+                    || finalFilter.includesAny(change.target().publicationIds());
+    var changes = new ArrayList<Change>(replayed.size());
+    List<Change> undelayed =
+        delayer == null
+            ? replayed.stream().map(ReplayedChange::change).toList()
+            : delayDeletes(transaction, replayed, isPublished, changes);
+    for (Change change : undelayed) {
+      if (change.target() != null || finalFilter.includesTable(change.table())) {
+        changes.add(change);
+      }
+    }
+    return ChangeOrderer.orderChanges(
+            hold.gateway().loop(),
+            changes,
+            table ->
+                finalFilter.isPublished(table, Publication.Operation.DELETE)
+                    && finalFilter.isPublished(table, Publication.Operation.INSERT)
+                    && finalFilter.isPublished(table, Publication.Operation.UPDATE))
+        .map(
+            ordered -> {
+              ordered.removeIf(change -> change.lsn() == 0 && !isPublished.test(change));
+              return new DecodedTransaction(transaction, truncatedTables, ordered);
+            });
+  }
+
+  private static boolean needsPublications(List<ReplayedChange> replayed) {
+    for (ReplayedChange candidate : replayed) {
+      if (Publication.isPublishable(candidate.change().table().getTable())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the changes that the delayer does not take, and adds the published deletes that it
+   * releases to {@code released}.
+   */
+  private List<Change> delayDeletes(
+      LoggedTransaction transaction,
+      List<ReplayedChange> replayed,
+      Predicate<Change> isPublished,
+      List<Change> released) {
+    DeleteDelayer deletes = requireNonNull(delayer);
+    Set<Integer> cascadeTableIds = new HashSet<>(0);
+    List<TableSchema> tombstoneTables =
+        replayed.stream()
+            .filter(ReplayedChange::hasTombstone)
+            .map(delete -> delete.change().table())
+            .distinct()
+            .toList();
+    tombstoneTables.forEach(table -> cascadeTableIds.addAll(Edges.findAffectedTableIds(table)));
+    boolean mayDelay = !deletes.isEmpty() || !tombstoneTables.isEmpty();
+    var undelayed = new ArrayList<Change>(replayed.size());
+    var delayed = new ArrayList<Change>(0);
+    for (ReplayedChange next : replayed) {
+      Change change = next.change();
+      if (mayDelay && canBeDelayed(change)) {
+        delayed.add(change);
+        deletes.addDelete(
+            change.table(),
+            createDelayedDelete(
+                transaction.changes().getFirst(),
+                next,
+                transaction.commitLsn() - delayed.size(),
+                cascadeTableIds,
+                isPublished.test(change)));
+      } else {
+        undelayed.add(change);
+        if (change.newValue() != null) {
+          deletes.acceptWrite(change);
         }
       }
     }
-    var orderer = new ChangeOrderer();
-    if (delayer != null) {
-      transaction
-          .changes()
-          .forEach(logged -> logged.endedTombstoneKeys().forEach(delayer::endTombstone));
-      changes.stream().filter(change -> change.newValue() != null).forEach(delayer::acceptWrite);
-      delayer.takeReleasedDeletes(transaction.beginLsn()).forEach(orderer::addChange);
+    transaction
+        .changes()
+        .forEach(logged -> logged.endedTombstoneKeys().forEach(deletes::endTombstone));
+    for (Change change : undelayed) {
+      if (change.getOperation() == Publication.Operation.UPDATE) {
+        deletes.acceptUpdate(change);
+      }
     }
-    changes.stream()
-        .filter(change -> operationsByTableId.containsKey(change.table().getId()))
-        .forEach(orderer::addChange);
-    return orderer
-        .orderChanges(
-            hold.gateway().loop(),
-            table ->
-                isPublished(table, Publication.Operation.DELETE)
-                    && isPublished(table, Publication.Operation.INSERT)
-                    && isPublished(table, Publication.Operation.UPDATE))
-        .map(
-            ordered -> {
-              ordered.removeIf(
-                  change ->
-                      change.lsn() == 0 && !isPublished(change.table(), change.getOperation()));
-              return new DecodedTransaction(transaction, truncatedTables, ordered);
-            });
+    for (Change delete : deletes.takeReleasedDeletes()) {
+      released.add(
+          delete.lsn() < transaction.beginLsn()
+              ? delete
+              : delayed.get((int) (transaction.commitLsn() - 1 - delete.lsn())));
+    }
+    return undelayed;
+  }
+
+  private static boolean canBeDelayed(Change change) {
+    return change.newValue() == null
+        && change.target() == null
+        && change.table().getTable().isVisible()
+        && !change.table().getChildEdges().isEmpty();
+  }
+
+  /** {@code cascadeTableIds} are the tables that the transaction's tombstones can reach. */
+  private static DelayedDelete createDelayedDelete(
+      CommittedChange logged,
+      ReplayedChange delete,
+      long lsn,
+      Set<Integer> cascadeTableIds,
+      boolean isPublished) {
+    Change change = delete.change();
+    boolean isOutsideCascade =
+        delete.isEvent()
+            && !delete.hasTombstone()
+            && change.table().getChildEdges().stream()
+                .noneMatch(edge -> cascadeTableIds.contains(edge.getChild().getId()));
+    return new DelayedDelete(
+        lsn,
+        isOutsideCascade ? DelayedDelete.NO_CASCADE : logged.transactionId(),
+        change.key(),
+        requireNonNull(change.oldValue()),
+        delete.hasTombstone(),
+        logged.cascadeId() == null && !delete.hasTombstone() && !delete.isEvent(),
+        isPublished);
   }
 }

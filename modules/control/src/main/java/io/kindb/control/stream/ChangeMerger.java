@@ -261,6 +261,7 @@ final class ChangeMerger {
   }
 
   private static long estimateBytes(CommittedChange change) {
-    return change.computeSizeBytes() + (long) ROW_OVERHEAD_BYTES * change.rows().size();
+    return change.computeSizeBytes()
+        + (long) ROW_OVERHEAD_BYTES * (change.rows().size() + change.events().size());
   }
 }

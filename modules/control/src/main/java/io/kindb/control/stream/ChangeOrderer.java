@@ -5,96 +5,103 @@ import io.kindb.catalog.StrongComponents;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.kvclient.Slices;
+import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
- * Orders the net effect of one transaction for a consumer that checks unique keys row by row. An
- * update that gives up a UNIQUE value precedes the one that takes it. Updates that exchange their
- * values have no such order, so each becomes a delete and an insert, unless the constraint is
- * deferrable.
+ * Orders the changes of one transaction for a consumer that checks unique keys row by row. They
+ * keep the order of their steps. Within a step, an update that gives up a key precedes the one that
+ * takes it.
+ *
+ * <p>Updates that exchange their keys have no such order. Events avoid that by a temporary key. In
+ * a net effect, each of them becomes a delete and an insert.
  */
 final class ChangeOrderer {
-  private final List<Change> deletes = new ArrayList<>();
-  private final List<Change> updates = new ArrayList<>();
-  private final List<Change> inserts = new ArrayList<>();
+  /** In each step the deletes come first, and the inserts last. */
+  static final Comparator<Change> STEP_ORDER =
+      Comparator.comparingInt(Change::step)
+          .thenComparingInt(
+              change -> change.newValue() == null ? 0 : change.oldValue() != null ? 1 : 2);
 
-  void addChange(Change change) {
-    (change.newValue() == null ? deletes : change.oldValue() == null ? inserts : updates)
-        .add(change);
-  }
+  private final Map<byte[], Integer> releasersByKey = KeyMap.createLookupMap();
+  private final List<List<byte[]>> takenKeysByIndex = new ArrayList<>();
+
+  private ChangeOrderer() {}
 
   /**
-   * Yields a mutable list. Only the updates of a table that satisfies {@code canSplit} are split.
+   * Yields a mutable list, which may be {@code changes}. Only the updates of a table that satisfies
+   * {@code canSplit} are split.
    */
-  Promise<List<Change>> orderChanges(EventLoop loop, Predicate<TableSchema> canSplit) {
-    return (updates.size() > 1 ? sortUpdates(loop, canSplit) : Promise.done())
-        .then(
-            _ -> {
-              deletes.addAll(updates);
-              deletes.addAll(inserts);
-              return ReferenceOrder.sortChanges(loop, deletes);
-            });
+  static Promise<List<Change>> orderChanges(
+      EventLoop loop, List<Change> changes, Predicate<TableSchema> canSplit) {
+    if (changes.size() < 2) {
+      return Promise.of(changes);
+    }
+    changes.sort(STEP_ORDER);
+    var orderer = new ChangeOrderer();
+    return Slices.forEach(loop, changes, orderer::addChange)
+        .then(_ -> ReferenceOrder.sortChanges(loop, orderer.sortUpdates(changes, canSplit)));
   }
 
-  private Promise<Unit> sortUpdates(EventLoop loop, Predicate<TableSchema> canSplit) {
-    Map<byte[], Integer> releasersByKey = KeyMap.createLookupMap();
-    var takenKeysByIndex = new ArrayList<List<byte[]>>();
-    return Slices.forEach(
-            loop,
-            updates,
-            update -> {
-              TableSchema table = update.table();
-              if (table.getIndexes().stream().noneMatch(IndexSchema::isUnique)) {
-                takenKeysByIndex.add(List.of());
-                return;
-              }
-              List<byte[]> oldKeys = RowKeys.listImmediateKeys(table, update.decodeOldRow());
-              List<byte[]> newKeys = RowKeys.listImmediateKeys(table, update.decodeNewRow());
-              RowKeys.subtractKeys(oldKeys, newKeys)
-                  .forEach(key -> releasersByKey.put(key, takenKeysByIndex.size()));
-              takenKeysByIndex.add(RowKeys.subtractKeys(newKeys, oldKeys));
-            })
-        .map(
-            unit -> {
-              if (!releasersByKey.isEmpty()) {
-                reorderUpdates(
-                    takenKeysByIndex.stream()
-                        .map(
-                            keys ->
-                                keys.stream()
-                                    .map(releasersByKey::get)
-                                    .filter(Objects::nonNull)
-                                    .mapToInt(Integer::intValue)
-                                    .toArray())
-                        .toArray(int[][]::new),
-                    canSplit);
-              }
-              return unit;
-            });
+  private void addChange(Change change) {
+    TableSchema table = change.table();
+    if (change.oldValue() == null
+        || change.newValue() == null
+        || (!change.changesPrimaryKey()
+            && table.getIndexes().stream().noneMatch(IndexSchema::isUnique))) {
+      takenKeysByIndex.add(List.of());
+      return;
+    }
+    List<byte[]> oldKeys = RowKeys.listImmediateKeys(table, change.decodeOldRow());
+    List<byte[]> newKeys = RowKeys.listImmediateKeys(table, change.decodeNewRow());
+    RowKeys.subtractKeys(oldKeys, newKeys)
+        .forEach(
+            key ->
+                releasersByKey.put(
+                    RowEvent.qualifyKey(change.step(), key), takenKeysByIndex.size()));
+    takenKeysByIndex.add(
+        RowKeys.subtractKeys(newKeys, oldKeys).stream()
+            .map(key -> RowEvent.qualifyKey(change.step(), key))
+            .toList());
   }
 
-  /** {@code dependencies} has, for each update, the indexes of those whose values it takes. */
-  private void reorderUpdates(int[][] dependencies, Predicate<TableSchema> canSplit) {
-    List<Change> unsorted = List.copyOf(updates);
-    updates.clear();
+  private List<Change> sortUpdates(List<Change> changes, Predicate<TableSchema> canSplit) {
+    if (releasersByKey.isEmpty()) {
+      return changes;
+    }
+    int[][] dependencies =
+        takenKeysByIndex.stream()
+            .map(
+                keys ->
+                    keys.stream()
+                        .map(releasersByKey::get)
+                        .filter(Objects::nonNull)
+                        .mapToInt(Integer::intValue)
+                        .toArray())
+            .toArray(int[][]::new);
+    var sorted = new ArrayList<Change>(changes.size());
+    var halves = new ArrayList<Change>(0);
     for (int[] component : StrongComponents.sortComponents(dependencies)) {
       for (int index : component) {
-        Change update = unsorted.get(index);
-        if (component.length > 1 && canSplit.test(update.table())) {
-          deletes.add(new Change(update.table(), update.key(), update.oldValue(), null));
-          inserts.add(new Change(update.table(), update.key(), null, update.newValue()));
+        Change change = changes.get(index);
+        if (component.length > 1 && canSplit.test(change.table())) {
+          halves.addAll(change.splitUpdate());
         } else {
-          updates.add(update);
+          sorted.add(change);
         }
       }
     }
+    if (sorted.addAll(halves)) {
+      sorted.sort(STEP_ORDER);
+    }
+    return sorted;
   }
 }

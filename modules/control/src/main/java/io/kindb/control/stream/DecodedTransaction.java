@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Publication;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.RowEvent;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The net effect of a transaction on the published tables, in an order that keeps their unique keys
- * valid, and its foreign keys as far as one exists. Truncations precede the changes.
+ * What the statements of a transaction have done to the published tables, in an order that keeps
+ * their unique keys valid, and its foreign keys as far as one exists. Truncations precede the
+ * changes.
  */
 public record DecodedTransaction(
     LoggedTransaction source, List<TableSchema> truncatedTables, List<Change> changes) {
@@ -18,16 +21,27 @@ public record DecodedTransaction(
    * One row, as stored values. {@code oldValue} is null for an insert, and {@code newValue} for a
    * delete.
    *
+   * @param oldKey equals {@code key}, unless an update changes the primary key
+   * @param step see {@link RowEvent#step}
+   * @param target see {@link RowEvent#target}
    * @param lsn 0, or that of a {@link DelayedDelete}
    */
   public record Change(
       TableSchema table,
-      byte[] key,
+      byte[] oldKey,
       byte @Nullable [] oldValue,
+      byte[] key,
       byte @Nullable [] newValue,
+      int step,
+      RowEvent.@Nullable Target target,
       long lsn) {
-    Change(TableSchema table, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
-      this(table, key, oldValue, newValue, 0);
+    static Change createNetEffect(
+        TableSchema table,
+        byte[] key,
+        byte @Nullable [] oldValue,
+        byte @Nullable [] newValue,
+        int step) {
+      return new Change(table, key, oldValue, key, newValue, step, null, 0);
     }
 
     public Publication.Operation getOperation() {
@@ -36,12 +50,23 @@ public record DecodedTransaction(
           : newValue == null ? Publication.Operation.DELETE : Publication.Operation.UPDATE;
     }
 
+    public boolean changesPrimaryKey() {
+      return !Arrays.equals(oldKey, key);
+    }
+
     public Row decodeOldRow() {
-      return table.getRowCodec().decodeRow(key, requireNonNull(oldValue));
+      return table.getRowCodec().decodeRow(oldKey, requireNonNull(oldValue));
     }
 
     public Row decodeNewRow() {
       return table.getRowCodec().decodeRow(key, requireNonNull(newValue));
+    }
+
+    /** Returns a delete and an insert. */
+    List<Change> splitUpdate() {
+      return List.of(
+          new Change(table, oldKey, oldValue, oldKey, null, step, target, 0),
+          new Change(table, key, null, key, newValue, step, target, 0));
     }
   }
 

@@ -2,8 +2,10 @@ package io.kindb.control.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.partition.protocol.TransactionId;
@@ -90,7 +92,6 @@ final class DeleteDelayer {
     return nodes.stream().map(node -> node.delete).toList();
   }
 
-  /** Must precede the transaction's {@link #acceptWrite}. */
   void addDelete(TableSchema table, DelayedDelete delete) {
     var node = new Node(table, delete);
     node.ownKeys.forEach(this::releaseHolder);
@@ -113,26 +114,36 @@ final class DeleteDelayer {
     }
   }
 
-  /** Releases the rows whose keys an insert or update takes, or whose parent key it changes. */
+  /** Releases the rows whose keys an insert or update takes. */
   void acceptWrite(Change change) {
-    TableSchema table = change.table();
-    if (nodes.isEmpty() || table.getChildEdges().isEmpty()) {
-      return;
+    if (!nodes.isEmpty()) {
+      RowKeys.listOwnKeys(change.table(), change.decodeNewRow()).forEach(this::releaseHolder);
     }
-    List<byte[]> newKeys = RowKeys.listOwnKeys(table, change.decodeNewRow());
-    newKeys.forEach(this::releaseHolder);
-    if (change.oldValue() != null) {
+  }
+
+  /** Releases the rows whose parent key {@code update} changes. Must follow the deletes. */
+  void acceptUpdate(Change update) {
+    TableSchema table = update.table();
+    if (!nodes.isEmpty() && !table.getChildEdges().isEmpty()) {
       for (byte[] key :
-          RowKeys.subtractKeys(RowKeys.listOwnKeys(table, change.decodeOldRow()), newKeys)) {
+          RowKeys.subtractKeys(
+              RowKeys.listOwnKeys(table, update.decodeOldRow()),
+              RowKeys.listOwnKeys(table, update.decodeNewRow()))) {
         releaseWithChildren(childrenByParentKey.getOrDefault(key, Set.of()));
       }
     }
   }
 
-  /** Releases the rows of the tables that {@code schema} no longer has, and converts the others. */
+  /**
+   * Releases the rows whose table is gone in {@code schema}, or has another name or key. Converts
+   * the others.
+   */
   void changeSchema(Schema schema) {
+    var keptByTable = new HashMap<TableSchema, Boolean>();
     releaseWithChildren(
-        nodes.stream().filter(node -> schema.findTable(node.table.getId()) == null).toList());
+        nodes.stream()
+            .filter(node -> !keptByTable.computeIfAbsent(node.table, old -> isKept(old, schema)))
+            .toList());
     List<Node> oldNodes = List.copyOf(nodes);
     nodes.clear();
     nodesByOwnKey.clear();
@@ -143,11 +154,33 @@ final class DeleteDelayer {
     oldNodes.forEach(node -> addDelete(schema.getTable(node.table.getId()), node.delete));
   }
 
-  /**
-   * Ends the transaction at {@code beginLsn}, and returns the published deletes that it sends, from
-   * the oldest.
-   */
-  List<Change> takeReleasedDeletes(long beginLsn) {
+  private static boolean isKept(TableSchema oldTable, Schema schema) {
+    TableSchema table = schema.findTable(oldTable.getId());
+    return table != null
+        && describeDelete(table.getTable()).equals(describeDelete(oldTable.getTable()));
+  }
+
+  /** Returns what identifies a row to the consumer. */
+  private static List<Object> describeDelete(Table table) {
+    boolean hasFullIdentity = table.streamProperties().hasFullIdentity();
+    return List.of(
+        table.namespace(),
+        table.name(),
+        table.isVisible(),
+        hasFullIdentity,
+        table.columns().stream()
+            .filter(Column::isTransferred)
+            .filter(
+                column ->
+                    hasFullIdentity
+                        || table.primaryKeyName().isEmpty()
+                        || table.primaryKeyColumnIds().contains(column.id()))
+            .map(column -> List.of(column.name(), column.type()))
+            .toList());
+  }
+
+  /** Ends a transaction, and returns the published deletes that it sends, from the oldest. */
+  List<Change> takeReleasedDeletes() {
     releaseCandidates();
     while (getHeapBytes() > MAX_HEAP_BYTES) {
       releaseNode(nodes.iterator().next());
@@ -166,8 +199,11 @@ final class DeleteDelayer {
                         node.table,
                         node.delete.key(),
                         node.delete.storedValue(),
-                        null,
-                        node.delete.lsn() < beginLsn ? node.delete.lsn() : 0))
+                        node.delete.key(),
+                        /* newValue= */ null,
+                        /* step= */ 0,
+                        /* target= */ null,
+                        node.delete.lsn()))
             .toList();
     releasedNodes.clear();
     return changes;

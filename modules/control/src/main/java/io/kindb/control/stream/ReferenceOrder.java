@@ -10,41 +10,69 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Sorts the changes of one transaction for a consumer that checks foreign keys row by row: a key is
  * taken before it is referenced, and given up after its references and before it is taken again. In
  * a cycle, the unique keys stay valid and a key is still taken before it is referenced, so a
  * consumer's own ON UPDATE action can move the references.
+ *
+ * <p>A change only moves ahead of one that needs it, and never ahead of an earlier one of its row.
  */
 final class ReferenceOrder {
-  private record KeyChanges(
-      List<byte[]> takenKeys, List<byte[]> releasedKeys, List<byte[]> addedReferences) {}
+  private static final int NO_INDEX = -1;
 
-  private final List<KeyChanges> keyChanges = new ArrayList<>();
-  private final Map<byte[], Integer> takersByKey = KeyMap.createLookupMap();
-  private final Map<byte[], Integer> releasersByKey = KeyMap.createLookupMap();
-  private final Map<byte[], IntArrayList> formerChildrenByKey = KeyMap.createLookupMap();
+  /** The keys of a change, and the indexes of the changes that must precede it. */
+  private record Node(
+      List<byte[]> takenKeys,
+      List<byte[]> releasedKeys,
+      List<byte[]> addedReferences,
+      IntList dependencies,
+      List<IntList> formerChildren) {}
 
-  private ReferenceOrder() {}
+  /** The history of a key up to the current step. */
+  private static final class KeyState {
+    /** The last change of the row that has this primary key. */
+    int writerIndex = NO_INDEX;
 
-  /** Yields a mutable list. */
+    /** The change that has taken the key, unless it was given up again. */
+    int takerIndex = NO_INDEX;
+
+    int releaserIndex = NO_INDEX;
+
+    /** The changes that have removed a reference, until the key is taken again. */
+    IntList formerChildren = new IntArrayList(0);
+
+    /** The changes that have referenced the key, perhaps while no row had it. */
+    final IntList earlyChildren = new IntArrayList(0);
+  }
+
+  private final List<Change> changes;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<byte[], KeyState> statesByKey = KeyMap.createLookupMap();
+  private int stepStartIndex;
+
+  private ReferenceOrder(List<Change> changes) {
+    this.changes = changes;
+  }
+
+  /** Yields a mutable list. {@code changes} are ordered by step, and keep the unique keys valid. */
   static Promise<List<Change>> sortChanges(EventLoop loop, List<Change> changes) {
     if (!hasParentAndChild(changes)) {
       return Promise.of(changes);
     }
-    var order = new ReferenceOrder();
+    var order = new ReferenceOrder(changes);
     return Slices.forEach(loop, changes, order::addChange)
         .map(
             _ -> {
+              order.finishStep();
               var sorted = new ArrayList<Change>(changes.size());
               order.sortIndexes().forEach(index -> sorted.add(changes.get(index)));
               return sorted;
@@ -53,10 +81,10 @@ final class ReferenceOrder {
 
   private IntStream sortIndexes() {
     List<int[]> components = findComponents(/* awaitsFormerChildren= */ true);
-    if (components.size() == keyChanges.size()) {
+    if (components.size() == nodes.size()) {
       return components.stream().flatMapToInt(Arrays::stream);
     }
-    int[] ranks = new int[keyChanges.size()];
+    int[] ranks = new int[nodes.size()];
     int rank = 0;
     for (int[] component : findComponents(/* awaitsFormerChildren= */ false)) {
       Arrays.sort(component);
@@ -73,8 +101,8 @@ final class ReferenceOrder {
 
   private List<int[]> findComponents(boolean awaitsFormerChildren) {
     return StrongComponents.sortComponents(
-        keyChanges.stream()
-            .map(keys -> listDependencies(keys, awaitsFormerChildren))
+        nodes.stream()
+            .map(node -> listDependencies(node, awaitsFormerChildren))
             .toArray(int[][]::new));
   }
 
@@ -90,6 +118,10 @@ final class ReferenceOrder {
   }
 
   private void addChange(Change change) {
+    int index = nodes.size();
+    if (change.step() != changes.get(stepStartIndex).step()) {
+      finishStep();
+    }
     TableSchema table = change.table();
     Row oldRow = change.oldValue() == null ? null : change.decodeOldRow();
     Row newRow = change.newValue() == null ? null : change.decodeNewRow();
@@ -97,32 +129,74 @@ final class ReferenceOrder {
     List<byte[]> newKeys = newRow == null ? List.of() : RowKeys.listOwnKeys(table, newRow);
     List<byte[]> oldReferences = oldRow == null ? List.of() : RowKeys.listParentKeys(table, oldRow);
     List<byte[]> newReferences = newRow == null ? List.of() : RowKeys.listParentKeys(table, newRow);
-    int index = keyChanges.size();
-    var keys =
-        new KeyChanges(
+    var node =
+        new Node(
             RowKeys.subtractKeys(newKeys, oldKeys),
             RowKeys.subtractKeys(oldKeys, newKeys),
-            RowKeys.subtractKeys(newReferences, oldReferences));
-    keyChanges.add(keys);
-    keys.takenKeys.forEach(key -> takersByKey.put(key, index));
-    keys.releasedKeys.forEach(key -> releasersByKey.put(key, index));
+            RowKeys.subtractKeys(newReferences, oldReferences),
+            new IntArrayList(0),
+            new ArrayList<>(0));
+    nodes.add(node);
+    if (oldRow != null) {
+      addDependency(node, getState(change.oldKey()).writerIndex);
+    }
+    for (byte[] key : node.releasedKeys) {
+      KeyState state = getState(key);
+      state.takerIndex = NO_INDEX;
+      state.releaserIndex = index;
+      state.earlyChildren.clear();
+      node.formerChildren.add(state.formerChildren);
+    }
     RowKeys.subtractKeys(oldReferences, newReferences)
-        .forEach(
-            key -> formerChildrenByKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(index));
+        .forEach(key -> getState(key).formerChildren.add(index));
   }
 
-  private int[] listDependencies(KeyChanges keys, boolean awaitsFormerChildren) {
-    var indexes = new IntArrayList(2);
-    Stream.concat(
-            keys.takenKeys.stream().map(releasersByKey::get),
-            keys.addedReferences.stream().map(takersByKey::get))
-        .filter(Objects::nonNull)
-        .forEach(index -> indexes.add((int) index));
+  /** A step gives up its keys and references, then takes keys, and then references them. */
+  private void finishStep() {
+    for (int index = stepStartIndex; index < nodes.size(); index++) {
+      if (changes.get(index).newValue() != null) {
+        getState(changes.get(index).key()).writerIndex = index;
+      }
+      for (byte[] key : nodes.get(index).takenKeys) {
+        takeKey(getState(key), index);
+      }
+    }
+    for (int index = stepStartIndex; index < nodes.size(); index++) {
+      for (byte[] key : nodes.get(index).addedReferences) {
+        KeyState state = getState(key);
+        addDependency(nodes.get(index), state.takerIndex);
+        if (state.takerIndex == NO_INDEX) {
+          state.earlyChildren.add(index);
+        }
+      }
+    }
+    stepStartIndex = nodes.size();
+  }
+
+  private void takeKey(KeyState state, int index) {
+    addDependency(nodes.get(index), state.releaserIndex);
+    state.takerIndex = index;
+    state.earlyChildren.forEach((int childIndex) -> addDependency(nodes.get(childIndex), index));
+    state.earlyChildren.clear();
+    if (state.releaserIndex != NO_INDEX) {
+      state.formerChildren = new IntArrayList(0);
+    }
+  }
+
+  private KeyState getState(byte[] key) {
+    return statesByKey.computeIfAbsent(key, _ -> new KeyState());
+  }
+
+  private static void addDependency(Node node, int index) {
+    if (index != NO_INDEX) {
+      node.dependencies.add(index);
+    }
+  }
+
+  private static int[] listDependencies(Node node, boolean awaitsFormerChildren) {
+    var indexes = new IntArrayList(node.dependencies);
     if (awaitsFormerChildren) {
-      keys.releasedKeys.stream()
-          .map(formerChildrenByKey::get)
-          .filter(Objects::nonNull)
-          .forEach(indexes::addAll);
+      node.formerChildren.forEach(indexes::addAll);
     }
     return indexes.toIntArray();
   }

@@ -1,16 +1,13 @@
 package io.kindb.control.stream;
 
 import io.kindb.catalog.Edge;
-import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The keys of a row that constrain the order of changes. */
 final class RowKeys {
@@ -30,7 +27,7 @@ final class RowKeys {
     var keys = new ArrayList<byte[]>(2);
     keys.add(row.key());
     for (IndexSchema index : table.getIndexes()) {
-      byte[] key = findUniqueKey(index, row);
+      byte[] key = Edges.findEnforcedKey(index, row);
       if (key != null && (includesDeferrable || !index.getIndex().isDeferrable())) {
         keys.add(key);
       }
@@ -56,17 +53,5 @@ final class RowKeys {
         : keys.stream()
             .filter(key -> otherKeys.stream().noneMatch(other -> Arrays.equals(key, other)))
             .toList();
-  }
-
-  /** An old row may precede the index, whose expression can then fail for it. */
-  private static byte @Nullable [] findUniqueKey(IndexSchema index, Row row) {
-    if (!index.isUnique() || index.getIndex().state() != ElementState.PUBLIC || index.isStale()) {
-      return null;
-    }
-    try {
-      return Edges.computeUniqueKey(index.getKeyCodec(), row.values());
-    } catch (SqlException _) {
-      return null;
-    }
   }
 }

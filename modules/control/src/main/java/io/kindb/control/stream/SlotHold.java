@@ -72,17 +72,24 @@ record SlotHold(Gateway gateway, MetadataClient metadata, long holderId) {
             gateway.cluster().requestRefresh();
             return delayRetry();
           }
-          return metadata
-              .send(new MetadataRequest.GetCatalog(holderId, version))
-              .handle(
-                  response ->
-                      response instanceof MetadataResponse.LoggedCatalog(Catalog catalog)
-                          ? Promise.of(
-                              Optional.of(
-                                  gateway.getLatestSchema().compileCatalog(catalog, Set.of())))
-                          : Promise.failed(createLostError()),
-                  this::delayIfUnreachable);
+          return readCatalog(version)
+              .map(
+                  found ->
+                      found.map(
+                          catalog -> gateway.getLatestSchema().compileCatalog(catalog, Set.of())));
         });
+  }
+
+  /** Yields nothing, after a pause, if the metadata group is unavailable. */
+  private Promise<Optional<Catalog>> readCatalog(long version) {
+    return metadata
+        .send(new MetadataRequest.GetCatalog(holderId, version))
+        .handle(
+            response ->
+                response instanceof MetadataResponse.LoggedCatalog(Catalog catalog)
+                    ? Promise.of(Optional.of(catalog))
+                    : Promise.failed(createLostError()),
+            this::delayIfUnreachable);
   }
 
   /** Yields nothing, after a pause, if the partition is unavailable. */
@@ -99,10 +106,12 @@ record SlotHold(Gateway gateway, MetadataClient metadata, long holderId) {
             this::delayIfUnreachable);
   }
 
-  /** Fails if a reachable partition has released its hold. */
+  /** Fails if a reachable group has released its hold. */
   Promise<Unit> checkHeld() {
     return Parallel.forEachPartition(
-        gateway.getLatestSchema().getPartitionCount(), id -> readChanges(id, Long.MAX_VALUE, 1));
+            gateway.getLatestSchema().getPartitionCount(), id -> readChanges(id, Long.MAX_VALUE, 1))
+        .then(_ -> readCatalog(/* version= */ 0))
+        .map(_ -> Unit.VALUE);
   }
 
   private <T> Promise<Optional<T>> delayIfUnreachable(RuntimeException failure) {

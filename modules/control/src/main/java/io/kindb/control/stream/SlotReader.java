@@ -57,7 +57,7 @@ public final class SlotReader {
     confirmedLsn = acquired.confirmedLsn();
     startLsn = Math.max(requestedLsn, confirmedLsn);
     merger = new ChangeMerger(hold, confirmedPosition);
-    decoder = new ChangeDecoder(hold, acquired, publicationNames, merger::checkOpen);
+    decoder = new ChangeDecoder(hold, acquired, publicationNames, startLsn, merger::checkOpen);
   }
 
   /**
@@ -119,11 +119,15 @@ public final class SlotReader {
     return recorded.then(_ -> Promise.failed(failure));
   }
 
-  /** States that the consumer no longer needs the transactions that committed below {@code lsn}. */
+  /**
+   * States that the consumer no longer needs the transactions that committed below {@code lsn}. If
+   * that is the end of a transaction, the position stays before it, since the consumer may restart
+   * from the LSN of its last change.
+   */
   public void confirmLsn(long lsn) {
     confirmedLsn = Math.max(confirmedLsn, Math.min(lsn, decodedLsn));
     while (!unconfirmedPositions.isEmpty()
-        && unconfirmedPositions.getFirst().lsn() <= confirmedLsn) {
+        && unconfirmedPositions.getFirst().lsn() < confirmedLsn) {
       confirmedPosition = unconfirmedPositions.removeFirst();
       unconfirmedBytes -= confirmedPosition.computeDelayedBytes();
     }

@@ -11,6 +11,11 @@ import java.util.List;
  */
 public record StreamPosition(
     long timestamp, long lsn, long catalogVersion, List<DelayedDelete> delayedDeletes) {
+  /** Returns an LSN at or below those of all later messages. */
+  public long computeRestartLsn() {
+    return delayedDeletes.stream().mapToLong(DelayedDelete::lsn).reduce(lsn, Math::min);
+  }
+
   long computeDelayedBytes() {
     return delayedDeletes.stream().mapToLong(DelayedDelete::computeSizeBytes).sum();
   }

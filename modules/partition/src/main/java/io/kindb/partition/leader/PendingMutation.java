@@ -5,6 +5,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.protocol.RowMove;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
@@ -198,8 +199,8 @@ public final class PendingMutation {
    * Ends the evaluation: adds what the change log needs, and counts the real size of the log entry.
    * Its memory must be reserved again before it is proposed.
    */
-  public void completeMutation(long catalogVersion) {
-    addDetails(catalogVersion);
+  public void completeMutation(long catalogVersion, List<RowEvent> events) {
+    addDetails(catalogVersion, events);
     writtenBytes = Math.max(writtenBytes, mutation.estimateEncodedBytes() - UNRESERVED_KEY_BYTES);
   }
 
@@ -270,7 +271,7 @@ public final class PendingMutation {
   }
 
   /** Adds the before-images to the evaluated mutation, if a holder of the change log needs them. */
-  private void addDetails(long catalogVersion) {
+  private void addDetails(long catalogVersion, List<RowEvent> events) {
     if (!leadership.state.getChangeLog().needsRows()) {
       return;
     }
@@ -285,7 +286,7 @@ public final class PendingMutation {
                 write.key(), storedValue, tombstoneKeys.contains(write.key())));
       }
     }
-    mutation = mutation.withDetails(new Mutation.Details(catalogVersion, beforeImages));
+    mutation = mutation.withDetails(new Mutation.Details(catalogVersion, beforeImages, events));
   }
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */

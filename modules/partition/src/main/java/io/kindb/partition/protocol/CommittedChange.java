@@ -1,6 +1,7 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param transactionId the transaction, or the delete that has caused the steps
  * @param cascadeId the delete that has caused the steps, or null for a client's transaction
  * @param endedTombstoneKeys the deleted rows whose descendants are now all gone
+ * @param events the partition's part of the transaction's events, which may concern its other
+ *     partitions
  */
 public record CommittedChange(
     long timestamp,
@@ -17,7 +20,8 @@ public record CommittedChange(
     long catalogVersion,
     @Nullable TransactionId cascadeId,
     List<Row> rows,
-    List<byte[]> endedTombstoneKeys) {
+    List<byte[]> endedTombstoneKeys,
+    @Since(6) List<RowEvent> events) {
   /**
    * Stored values. {@code oldValue} is null for an insert, and {@code newValue} for a delete.
    *
@@ -28,7 +32,8 @@ public record CommittedChange(
 
   /** Returns a change without rows, which precedes the others of its timestamp. */
   public static CommittedChange createTombstoneEnd(long timestamp, List<byte[]> rowKeys) {
-    return new CommittedChange(timestamp, new TransactionId(0, 0), 0, null, List.of(), rowKeys);
+    return new CommittedChange(
+        timestamp, new TransactionId(0, 0), 0, null, List.of(), rowKeys, List.of());
   }
 
   public long computeSizeBytes() {
@@ -38,6 +43,9 @@ public record CommittedChange(
           row.key.length
               + (row.oldValue == null ? 0 : row.oldValue.length)
               + (row.newValue == null ? 0 : row.newValue.length);
+    }
+    for (RowEvent event : events) {
+      byteCount += event.computeSizeBytes();
     }
     return byteCount;
   }

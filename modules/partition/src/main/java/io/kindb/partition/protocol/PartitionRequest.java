@@ -288,6 +288,7 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * @param deletingPartitionCount the participants that delete rows, and so share the steps that
    *     need no permit; 0 if this one deletes none
    * @param deleteIntent null unless the writes include those of a delete that can be undone
+   * @param events this partition's part of them, for the change log
    */
   @Tag(6)
   record Prepare(
@@ -302,7 +303,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       boolean awaitsCascade,
       @Since(4) boolean hasCascadePermit,
       @Since(4) int deletingPartitionCount,
-      @Since(5) @Nullable DeleteIntent deleteIntent)
+      @Since(5) @Nullable DeleteIntent deleteIntent,
+      @Since(6) List<RowEvent> events)
       implements PartitionRequest<PartitionResponse.Vote> {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;

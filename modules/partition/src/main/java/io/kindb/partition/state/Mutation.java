@@ -1,5 +1,6 @@
 package io.kindb.partition.state;
 
+import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Since;
@@ -30,12 +31,17 @@ public record Mutation(
    * What a reader needs to decode the writes.
    *
    * @param beforeImages one for each written row that existed, in the order of the writes
+   * @param events those of the prepare
    */
-  public record Details(long catalogVersion, List<BeforeImage> beforeImages) {
+  public record Details(
+      long catalogVersion, List<BeforeImage> beforeImages, @Since(6) List<RowEvent> events) {
     int computeSizeBytes() {
       int byteCount = 0;
       for (BeforeImage image : beforeImages) {
         byteCount += image.key.length + image.storedValue.length;
+      }
+      for (RowEvent event : events) {
+        byteCount += event.computeSizeBytes();
       }
       return byteCount;
     }

@@ -208,7 +208,9 @@ public final class StreamChecker {
   private void applyTransaction(DecodedTransaction transaction) {
     firstCommits.add(transaction);
     for (DecodedTransaction.Change change : transaction.changes()) {
-      checkRow(change.key(), change.oldValue());
+      checkRow(change.oldKey(), change.oldValue());
+      valuesByKey.put(change.oldKey(), null);
+      checkRow(change.key(), null);
       valuesByKey.put(change.key(), change.newValue());
     }
     references.checkCommit(transaction);

@@ -6,6 +6,7 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.LoggedTransaction;
+import io.kindb.partition.protocol.RowEvent;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.HybridClock;
 import io.kindb.sql.type.OutputStyle;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,11 @@ public final class PgOutputEncoder {
    * A table as the last Relation message has described it. One without a primary key has a full
    * identity.
    */
-  private record Relation(TableSchema table, boolean hasFullIdentity, List<Field> fields) {}
+  private record Relation(
+      TableSchema table,
+      RowEvent.@Nullable Target target,
+      boolean hasFullIdentity,
+      List<Field> fields) {}
 
   private final OutputStyle style;
   private final boolean isBinary;
@@ -79,7 +85,7 @@ public final class PgOutputEncoder {
             + Math.floorMod(source.commitLsn(), Integer.MAX_VALUE - FIRST_TRANSACTION_ID));
     sendMessage();
     if (!transaction.truncatedTables().isEmpty()) {
-      transaction.truncatedTables().forEach(this::describeTable);
+      transaction.truncatedTables().forEach(table -> describeTable(table, /* target= */ null));
       beginMessage('T', ++lsn);
       writer.writeInt(transaction.truncatedTables().size());
       writer.writeByte(0);
@@ -89,12 +95,13 @@ public final class PgOutputEncoder {
   }
 
   public void writeChange(DecodedTransaction.Change change) {
-    Relation relation = describeTable(change.table());
+    Relation relation = describeTable(change.table(), change.target());
     beginMessage(
         change.oldValue() == null ? 'I' : change.newValue() == null ? 'D' : 'U',
         change.lsn() != 0 ? change.lsn() : ++lsn);
     writer.writeInt(change.table().getId());
-    if (change.oldValue() != null && (relation.hasFullIdentity || change.newValue() == null)) {
+    if (change.oldValue() != null
+        && (relation.hasFullIdentity || change.newValue() == null || change.changesPrimaryKey())) {
       writeTuple(relation.hasFullIdentity ? 'O' : 'K', relation, change.decodeOldRow().values());
     }
     if (change.newValue() != null) {
@@ -136,15 +143,18 @@ public final class PgOutputEncoder {
   }
 
   /** Sends a Relation message unless the consumer has one of this catalog version. */
-  private Relation describeTable(TableSchema tableSchema) {
+  private Relation describeTable(TableSchema tableSchema, RowEvent.@Nullable Target target) {
     Table table = tableSchema.getTable();
     Relation relation = relationsByStreamId.get(table.streamProperties().id());
-    if (relation == null || !relation.table.equals(tableSchema)) {
+    if (relation == null
+        || !relation.table.equals(tableSchema)
+        || !Objects.equals(relation.target, target)) {
       boolean hasFullIdentity =
           table.streamProperties().hasFullIdentity() || table.primaryKeyName().isEmpty();
       relation =
           new Relation(
               tableSchema,
+              target,
               hasFullIdentity,
               table.columns().stream()
                   .filter(Column::isTransferred)
@@ -178,8 +188,9 @@ public final class PgOutputEncoder {
     Table table = relation.table.getTable();
     beginMessage('R', 0);
     writer.writeInt(table.id());
-    writeString(table.namespace().schemaName());
-    writeString(table.name());
+    RowEvent.Target target = relation.target;
+    writeString(target == null ? table.namespace().schemaName() : target.schemaName());
+    writeString(target == null ? table.name() : target.tableName());
     writer.writeByte(relation.hasFullIdentity ? 'f' : 'd');
     writer.writeShort(relation.fields.size());
     for (Field field : relation.fields) {

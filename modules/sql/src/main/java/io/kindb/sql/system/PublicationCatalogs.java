@@ -115,7 +115,7 @@ final class PublicationCatalogs {
             TEXT,
             slot ->
                 slot.state() == ReplicationSlot.State.READY
-                    ? Lsns.formatLsn(slot.position().lsn())
+                    ? Lsns.formatLsn(slot.position().computeRestartLsn())
                     : null)
         .addColumn(
             "confirmed_flush_lsn",

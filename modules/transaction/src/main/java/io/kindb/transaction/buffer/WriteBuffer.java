@@ -301,7 +301,12 @@ public final class WriteBuffer {
 
   /** Returns the row that the primary-key update of {@code removal} wrote at the new key. */
   public Row getMovedRow(RowChange removal) {
-    return requireNonNull(log.get(movePositionsByRemovalPosition.get(removal.position())).row());
+    return requireNonNull(log.get(getMovePosition(removal)).row());
+  }
+
+  /** Returns the position of the change that has written {@link #getMovedRow}. */
+  int getMovePosition(RowChange removal) {
+    return movePositionsByRemovalPosition.get(removal.position());
   }
 
   /** Makes the next attempt at the commit expand all cascades. */

@@ -3,6 +3,7 @@ package io.kindb.transaction.constraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
@@ -10,6 +11,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
@@ -116,6 +118,21 @@ public final class Edges {
   }
 
   /**
+   * Returns the key of {@code row} in a public UNIQUE index, or null. An old row may precede the
+   * index, whose expression can then fail for it.
+   */
+  public static byte @Nullable [] findEnforcedKey(IndexSchema index, Row row) {
+    if (!index.isUnique() || index.getIndex().state() != ElementState.PUBLIC || index.isStale()) {
+      return null;
+    }
+    try {
+      return computeUniqueKey(index.getKeyCodec(), row.values());
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
+  /**
    * Returns whether a blocker's ancestor walk can reach a deleted row of {@code table} through a
    * UNIQUE key. It recognizes the row by that key's values, which a blind delete does not have.
    */
@@ -181,7 +198,7 @@ public final class Edges {
   }
 
   /** Returns the ids of the tables whose rows a tombstone in {@code table} can delete or null. */
-  static Set<Integer> findAffectedTableIds(TableSchema table) {
+  public static Set<Integer> findAffectedTableIds(TableSchema table) {
     var affectedIds = new HashSet<Integer>();
     for (Edge edge : listReachableEdges(table)) {
       if (edge.getDeleteBehavior().changesChildren()) {

@@ -14,6 +14,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commit of a transaction that only inserts into one table, built row by row without the write
@@ -43,9 +45,13 @@ public final class InsertPlan {
   /** The hashes of the row keys, in the order of insertion. They are distinct. */
   private final LongArrayList rowKeyHashes = new LongArrayList(1);
 
+  /** The row keys in the order of insertion, if the table is published and they have no events. */
+  private @Nullable List<byte[]> publishedKeys;
+
   /** Requires {@link #supportsTable}. */
   public InsertPlan(Schema schema, TableSchema table) {
     this.table = table;
+    publishedKeys = schema.isPublished(table) ? new ArrayList<>(1) : null;
     request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
   }
 
@@ -77,6 +83,9 @@ public final class InsertPlan {
       return false;
     }
     rowKeyHashes.add(rowKeyHash);
+    if (publishedKeys != null) {
+      publishedKeys.add(row.key());
+    }
     RowConditions.addInsert(request, table, row, insert.payload());
     for (Edge edge : table.getParentEdges()) {
       byte[] parentKey = Edges.computeParentKey(edge, row);
@@ -86,6 +95,18 @@ public final class InsertPlan {
       }
     }
     return true;
+  }
+
+  /** Gives the request the order of its rows, once all are added. Only the first call counts. */
+  public void addEvents() {
+    if (publishedKeys != null && publishedKeys.size() > 1) {
+      int position = 0;
+      for (byte[] key : publishedKeys) {
+        request.addEvent(
+            key, new RowEvent(0, position++, RowEvent.Kind.INSERT, key, null, null, null));
+      }
+    }
+    publishedKeys = null;
   }
 
   public CommitRequest getRequest() {

@@ -207,10 +207,10 @@ final class RemovedKeyCheck {
             Math.min(removal, key.delta.change().statementNumber()))
         .then(
             unit -> {
-              // A stream can delay the delete of a referenced key, but not its update.
+              // A stream can delay the delete of a referenced key, but not its update or reuse.
               if (request.isCommit()
                   && !blockers.isEmpty()
-                  && key.row.isSameRow(key.delta.getNewRow())) {
+                  && (key.delta.getNewRow() != null || !isReleasedByDelete(key.edge, key.row))) {
                 PendingCascades.requireExpansion(scope.buffer());
               }
               return successor != null && request.isCommit()

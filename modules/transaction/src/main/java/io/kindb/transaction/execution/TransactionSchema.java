@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransactionSchema {
   private final TransactionState state;
+  private final PublicationHistory publicationHistory = new PublicationHistory();
 
   /** The schema to which the buffered rows conform, or null if {@link #stagedCatalog} is newer. */
   private @Nullable Schema current;
@@ -160,12 +161,17 @@ public final class TransactionSchema {
       return;
     }
     buffer.recordDroppedTables(getCurrent());
+    publicationHistory.recordSchemaChange(buffer, previous, getCurrent());
     for (TableSchema table : getCurrent().getTables()) {
       if (buffer.mayHaveChanges(table.getId())) {
         new BufferConverter(buffer, table)
             .convertRows(previous.findTable(table.getId()), state.getGateway().loop().getRandom());
       }
     }
+  }
+
+  PublicationHistory getPublicationHistory() {
+    return publicationHistory;
   }
 
   public void setCommitCatalog(Catalog catalog) {

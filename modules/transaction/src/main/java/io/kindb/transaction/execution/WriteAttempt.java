@@ -70,7 +70,7 @@ final class WriteAttempt {
   Promise<Unit> execute(WriteSet writeSet, boolean isOptimistic) {
     return switch (writeSet) {
       case WriteSet.Patch(Write.PatchRow patch) -> commitPatch(patch);
-      case WriteSet.Inserts(InsertPlan plan) -> commit(plan.getRequest(), List.of());
+      case WriteSet.Inserts(InsertPlan plan) -> commitInserts(plan);
       case WriteSet.BlindDeletes(List<RowWrite> deletes) ->
           checkWrites(deletes, _ -> false, isOptimistic);
       case WriteSet.Buffered buffered ->
@@ -161,9 +161,28 @@ final class WriteAttempt {
   private Promise<Unit> commitChecked(ConstraintChecker check) {
     return check
         .createCommitRequest()
+        .then(request -> addEvents(request).map(_ -> request))
         .then(
             request ->
                 commit(state.completeRequest(request, check.getDeltas()), check.getDeltas()));
+  }
+
+  private Promise<Unit> addEvents(CommitRequest request) {
+    return logsEvents()
+        ? RowEventWriter.addEvents(
+            scope, state.getTransactionSchema().getPublicationHistory(), request)
+        : Promise.done();
+  }
+
+  private Promise<Unit> commitInserts(InsertPlan plan) {
+    if (logsEvents()) {
+      plan.addEvents();
+    }
+    return commit(plan.getRequest(), List.of());
+  }
+
+  private boolean logsEvents() {
+    return state.getGateway().clusterVersion().isActive(ClusterFeature.ROW_EVENTS);
   }
 
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */

@@ -210,7 +210,7 @@ final class StepBatch {
         failure.step.run.setFailure(failure.exception);
       }
     }
-    pending.completeMutation(firstRequest.catalogVersion());
+    pending.completeMutation(firstRequest.catalogVersion(), /* events= */ List.of());
     if (pending.hasMisses() || !pending.tryReserveMemory()) {
       steps.forEach(RowStep::resetResult);
       evaluateAfter(

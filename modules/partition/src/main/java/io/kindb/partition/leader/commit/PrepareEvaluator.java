@@ -243,7 +243,7 @@ final class PrepareEvaluator {
       new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
           .retainMarkedRows(intent);
     }
-    pending.completeMutation(request.tag().version());
+    pending.completeMutation(request.tag().version(), request.events());
     Evaluation shortage = memory.reserveMemory(request, pending);
     if (shortage != null) {
       return shortage;

@@ -129,9 +129,16 @@ final class ChangeCollector {
             new CommittedChange.Row(write.key(), image.storedValue(), null, image.hasTombstone()));
       }
     }
-    if (!rows.isEmpty()) {
+    if (!rows.isEmpty() || !details.events().isEmpty()) {
       changes.add(
-          new CommittedChange(timestamp, id, details.catalogVersion(), cascadeId, rows, List.of()));
+          new CommittedChange(
+              timestamp,
+              id,
+              details.catalogVersion(),
+              cascadeId,
+              rows,
+              List.of(),
+              details.events()));
     }
   }
 }

@@ -1,0 +1,64 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.runtime.Tag;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one statement of a transaction has done to one row of a published table. The transaction's
+ * {@link Write}s have only its net effect, from which a change stream cannot tell the order of the
+ * statements, a row's earlier values, or that a row has a new primary key.
+ *
+ * @param step increases with the transaction's statements and the expansions of their cascades. A
+ *     row has at most one event in each
+ * @param position orders the events of a step
+ * @param oldKey the previous key, if an update has changed it
+ * @param payload the new row, unless that is the one that the transaction stores at {@code key}
+ * @param target null unless the transaction has since renamed the table or changed its publications
+ */
+public record RowEvent(
+    int step,
+    int position,
+    Kind kind,
+    byte[] key,
+    byte @Nullable [] oldKey,
+    byte @Nullable [] payload,
+    @Nullable Target target) {
+  /** The numbers, flags and lengths of an event or of a target. */
+  private static final int FIXED_BYTES = 24;
+
+  /** The operation. */
+  public enum Kind {
+    @Tag(0)
+    INSERT,
+    @Tag(1)
+    UPDATE,
+    @Tag(2)
+    DELETE
+  }
+
+  /** The table's name at the time of an event, and the publications that had its operation. */
+  public record Target(String schemaName, String tableName, List<Integer> publicationIds) {
+    private int computeSizeBytes() {
+      return FIXED_BYTES
+          + (schemaName + tableName).getBytes(StandardCharsets.UTF_8).length
+          + Long.BYTES * publicationIds.size();
+    }
+  }
+
+  /** Returns a lookup key for the uses of {@code key} within one step. */
+  public static byte[] qualifyKey(int step, byte[] key) {
+    return ByteBuffer.allocate(key.length + Integer.BYTES).put(key).putInt(step).array();
+  }
+
+  /** Returns an upper bound of the encoded size. */
+  public int computeSizeBytes() {
+    return FIXED_BYTES
+        + key.length
+        + (oldKey == null ? 0 : oldKey.length)
+        + (payload == null ? 0 : payload.length)
+        + (target == null ? 0 : target.computeSizeBytes());
+  }
+}

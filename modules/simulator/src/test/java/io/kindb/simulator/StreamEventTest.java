@@ -1,0 +1,217 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.control.stream.SlotReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A slot sends what each statement has done, as it was published at that time. */
+class StreamEventTest extends SlotTestBase {
+  @BeforeEach
+  void createTables() {
+    connection.query(
+        """
+        CREATE TABLE lists (id int PRIMARY KEY, position int UNIQUE);
+        CREATE TABLE cards (id int PRIMARY KEY, list_id int REFERENCES lists ON DELETE CASCADE ON UPDATE CASCADE);
+        INSERT INTO lists VALUES (1, 1), (2, 2); INSERT INTO cards VALUES (3, 1);
+        CREATE PUBLICATION feed FOR TABLE lists, cards""");
+    createSlot();
+  }
+
+  @Test
+  void newPrimaryKeyIsAnUpdateThatPrecedesItsChildren() {
+    connection.query("UPDATE lists SET id = 10 WHERE id = 1");
+
+    assertThat(readEvents()).containsExactly("lists [1, 1] [10, 1]", "cards [3, 1] [3, 10]");
+  }
+
+  @Test
+  void rowsThatTakeTheirNeighborsKeysAreUpdatedInThatOrder() {
+    connection.query("UPDATE lists SET id = id + 1");
+
+    assertThat(readEvents())
+        .containsExactly("lists [2, 2] [3, 2]", "lists [1, 1] [2, 1]", "cards [3, 1] [3, 2]");
+  }
+
+  @Test
+  void exchangeThroughASpareValueHasAllItsUpdates() {
+    connection.query(
+        """
+        UPDATE lists SET position = 0 WHERE id = 1; UPDATE lists SET position = 1 WHERE id = 2;
+        UPDATE lists SET position = 2 WHERE id = 1""");
+
+    assertThat(readEvents())
+        .containsExactly("lists [1, 1] [1, 0]", "lists [2, 2] [2, 1]", "lists [1, 0] [1, 2]");
+  }
+
+  @Test
+  void exchangeInOneStatementPassesThroughNull() {
+    connection.query("UPDATE lists SET position = 3 - position");
+
+    assertThat(readEvents())
+        .isIn(
+            List.of("lists [1, 1] [1, null]", "lists [2, 2] [2, 1]", "lists [1, null] [1, 2]"),
+            List.of("lists [2, 2] [2, null]", "lists [1, 1] [1, 2]", "lists [2, null] [2, 1]"));
+  }
+
+  @Test
+  void exchangeOfSeveralKeysInOneStatementNeverRepeatsAKey() {
+    connection.query(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY, name text NOT NULL UNIQUE, rank int NOT NULL UNIQUE CHECK (rank >= 0));
+        ALTER PUBLICATION feed ADD TABLE seats""");
+    connection.query("INSERT INTO seats SELECT i, i, i FROM generate_series(0, 11) i");
+    connection.query("UPDATE seats SET id = 11 - id, name = (id + 1) % 12, rank = (rank * 5) % 12");
+
+    var rows = new ArrayList<List<Object>>();
+    for (DecodedTransaction.Change change : readAllChanges()) {
+      if (change.oldValue() != null) {
+        assertThat(rows.remove(Arrays.asList(change.decodeOldRow().values()))).isTrue();
+      }
+      rows.add(Arrays.asList(change.decodeNewRow().values()));
+      IntStream.range(0, 3)
+          .forEach(column -> assertThat(rows).map(row -> row.get(column)).doesNotHaveDuplicates());
+    }
+    assertThat(rows).containsExactlyInAnyOrderElementsOf(connection.query("TABLE seats"));
+  }
+
+  @Test
+  void exchangeWithoutAnyTemporaryKeyIsRefused() {
+    connection.query("ALTER TABLE lists ALTER position SET NOT NULL, ADD CHECK (position < 3)");
+
+    assertThat(executeForSqlState("UPDATE lists SET position = 3 - position")).isEqualTo("0A000");
+    assertThat(connection.query("SELECT position FROM lists WHERE id = 1"))
+        .containsExactly(List.of(1L));
+  }
+
+  @Test
+  void rowThatIsWrittenAndDeletedHasEveryEvent() {
+    connection.query("INSERT INTO cards VALUES (4); DELETE FROM cards WHERE id = 4");
+    connection.query(
+        """
+        BEGIN; UPDATE cards SET list_id = 2; SAVEPOINT undone; UPDATE cards SET id = 9; ROLLBACK TO undone;
+        DELETE FROM cards; INSERT INTO cards VALUES (3); COMMIT""");
+
+    assertThat(readEvents())
+        .containsExactly(
+            "cards - [4, null]",
+            "cards [4, null] -",
+            "cards [3, 1] [3, 2]",
+            "cards [3, 2] -",
+            "cards - [3, null]");
+  }
+
+  @Test
+  void updatedParentIsStillDeletedAfterItsChildren() {
+    connection.query("UPDATE lists SET position = 5 WHERE id = 1; DELETE FROM lists WHERE id = 1");
+
+    assertThat(readEvents())
+        .containsExactly("lists [1, 1] [1, 5]", "cards [3, 1] -", "lists [1, 5] -");
+  }
+
+  @Test
+  void insertsKeepTheirOrder() {
+    connection.query("INSERT INTO cards SELECT generate_series(1000, 10, -1)");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .isEqualTo(
+            IntStream.rangeClosed(0, 990).mapToObj(n -> "INSERT cards " + (1000 - n)).toList());
+  }
+
+  @Test
+  void writesOfABlockHaveThePublicationAndTheNameOfTheirStatement() {
+    connection.query(
+        """
+        BEGIN; ALTER PUBLICATION feed DROP TABLE cards; DELETE FROM lists WHERE id = 1;
+        ALTER PUBLICATION feed ADD TABLE cards; INSERT INTO cards VALUES (4);
+        ALTER TABLE cards RENAME TO tickets; INSERT INTO tickets VALUES (5);
+        ALTER PUBLICATION feed SET (publish = 'delete'); INSERT INTO tickets VALUES (6); COMMIT""");
+
+    assertThat(readEvents())
+        .containsExactly("lists [1, 1] -", "cards - [4, null]", "tickets - [5, null]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM cards; DROP TABLE cards",
+        "DELETE FROM lists; DROP TABLE cards",
+        "DELETE FROM cards; ALTER PUBLICATION feed DROP TABLE cards; DROP TABLE cards",
+        "TRUNCATE cards; DROP TABLE cards",
+        "TRUNCATE cards; ALTER PUBLICATION feed DROP TABLE cards",
+        "ALTER PUBLICATION feed SET (publish = 'insert'); INSERT INTO cards VALUES (4); TRUNCATE cards"
+      })
+  void blockThatWouldDiscardAPublishedChangeIsRefused(String sql) {
+    assertThat(executeForSqlState(sql)).isEqualTo("0A000");
+    assertThat(connection.query("SELECT id FROM cards")).containsExactly(List.of(3L));
+  }
+
+  @Test
+  void blockMayUseAScratchTable() {
+    connection.query("CREATE PUBLICATION everything FOR ALL TABLES");
+    connection.query(
+        """
+        CREATE TABLE scratch (id int); INSERT INTO scratch VALUES (4);
+        INSERT INTO cards SELECT id FROM scratch; DROP TABLE scratch""");
+
+    assertThat(readEvents()).containsExactly("cards - [4, null]");
+  }
+
+  @Test
+  void renamedPublicationLosesNoChange() {
+    connection.query("ALTER PUBLICATION feed RENAME TO earlier");
+    connection.query("INSERT INTO cards VALUES (4)");
+    connection.query("ALTER PUBLICATION earlier RENAME TO feed");
+    SlotReader reader = openSlot(1);
+    connection.query("ALTER PUBLICATION feed RENAME TO later");
+    connection.query("INSERT INTO cards VALUES (5)");
+
+    assertThat(readChanges(1, reader)).containsExactly("INSERT cards 4", "INSERT cards 5");
+  }
+
+  @Test
+  void changeWithoutItsPublicationFailsTheStream() {
+    connection.query("DROP PUBLICATION feed");
+    connection.query("INSERT INTO cards VALUES (4)");
+    connection.query("CREATE PUBLICATION feed FOR TABLE cards");
+
+    assertThatThrownBy(this::readEvents).hasMessageContaining("\"feed\" does not exist");
+  }
+
+  private String executeForSqlState(String sql) {
+    return connection.awaitResult(sql).error().getSqlState().getCode();
+  }
+
+  private List<DecodedTransaction.Change> readAllChanges() {
+    return readDecodedTransactions(1, openSlot(1)).stream()
+        .flatMap(transaction -> transaction.changes().stream())
+        .toList();
+  }
+
+  private List<String> readEvents() {
+    return readAllChanges().stream()
+        .map(
+            change ->
+                "%s %s %s"
+                    .formatted(
+                        change.target() == null
+                            ? change.table().getTable().name()
+                            : change.target().tableName(),
+                        change.oldValue() == null
+                            ? "-"
+                            : Arrays.toString(change.decodeOldRow().values()),
+                        change.newValue() == null
+                            ? "-"
+                            : Arrays.toString(change.decodeNewRow().values())))
+        .toList();
+  }
+}

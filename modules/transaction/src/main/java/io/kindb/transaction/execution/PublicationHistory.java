@@ -1,0 +1,80 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.Publication;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.RowEvent;
+import io.kindb.transaction.buffer.WriteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names and publications that tables had when a block wrote them, if its DDL has changed those
+ * since. A stream sends each write as it was published then.
+ */
+final class PublicationHistory {
+  /** A table's name, and the publications that include it. */
+  record Description(String schemaName, String tableName, List<Publication> publications) {
+    static Description of(Schema schema, Table table) {
+      return new Description(
+          table.namespace().schemaName(),
+          table.name(),
+          schema.listPublications().stream()
+              .filter(publication -> publication.includesTable(table))
+              .toList());
+    }
+
+    RowEvent.Target createTarget(Publication.Operation operation) {
+      return new RowEvent.Target(
+          schemaName,
+          tableName,
+          publications.stream()
+              .filter(publication -> publication.operations().contains(operation))
+              .map(Publication::id)
+              .toList());
+    }
+  }
+
+  /** Each description is keyed by the number of the last statement that ran under it. */
+  private final Map<Integer, NavigableMap<Integer, Description>> descriptionsByTableId =
+      new HashMap<>(0);
+
+  boolean isEmpty() {
+    return descriptionsByTableId.isEmpty();
+  }
+
+  /** The writes of {@code buffer} conform to {@code previous}, which {@code next} replaces. */
+  void recordSchemaChange(WriteBuffer buffer, Schema previous, Schema next) {
+    for (TableSchema table : previous.getTables()) {
+      TableSchema successor = next.findTable(table.getId());
+      if (successor == null || !buffer.mayHaveChanges(table.getId())) {
+        continue;
+      }
+      var description = Description.of(previous, table.getTable());
+      if (!description.equals(Description.of(next, successor.getTable()))) {
+        descriptionsByTableId
+            .computeIfAbsent(table.getId(), _ -> new TreeMap<>())
+            .putIfAbsent(buffer.getStatementCount(), description);
+      }
+    }
+  }
+
+  boolean wasPublished(int tableId) {
+    NavigableMap<Integer, Description> descriptions = descriptionsByTableId.get(tableId);
+    return descriptions != null
+        && descriptions.values().stream().anyMatch(earlier -> !earlier.publications.isEmpty());
+  }
+
+  /** Returns null if nothing has changed since statement {@code statementNumber}. */
+  @Nullable Description findDescription(int statementNumber, int tableId) {
+    NavigableMap<Integer, Description> descriptions = descriptionsByTableId.get(tableId);
+    Map.Entry<Integer, Description> entry =
+        descriptions == null ? null : descriptions.ceilingEntry(statementNumber);
+    return entry == null ? null : entry.getValue();
+  }
+}

@@ -1,0 +1,141 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Publication;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.partition.protocol.RowEvent;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.StatementChange;
+import io.kindb.transaction.buffer.StatementChanges;
+import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.KeyExchanges;
+import io.kindb.transaction.constraint.WriteScope;
+import io.kindb.transaction.execution.PublicationHistory.Description;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a commit request the {@link RowEvent}s of its published tables.
+ *
+ * <p>Invariant: a table has the events of all its changes, or of none.
+ */
+final class RowEventWriter {
+  private final WriteScope scope;
+  private final PublicationHistory history;
+  private final CommitRequest request;
+  private final Map<Integer, Boolean> publishedByTableId = new HashMap<>();
+  private Map<Integer, RowWrite.Put> temporaryRowsByPosition = Map.of();
+
+  private RowEventWriter(WriteScope scope, PublicationHistory history, CommitRequest request) {
+    this.scope = scope;
+    this.history = history;
+    this.request = request;
+  }
+
+  /** A single write under the commit's own catalog is its own event. */
+  static Promise<Unit> addEvents(
+      WriteScope scope, PublicationHistory history, CommitRequest request) {
+    WriteBuffer buffer = scope.buffer();
+    if (history.isEmpty()
+        && (buffer.getSize() == 1 || scope.schema().listPublications().isEmpty())) {
+      return Promise.done();
+    }
+    var writer = new RowEventWriter(scope, history, request);
+    return StatementChanges.collectChanges(buffer, writer::isPublished).then(writer::addChanges);
+  }
+
+  private boolean isPublished(int tableId) {
+    return publishedByTableId.computeIfAbsent(
+        tableId,
+        _ -> {
+          TableSchema table = scope.schema().findTable(tableId);
+          return table != null
+              && (scope.schema().isPublished(table) || history.wasPublished(tableId));
+        });
+  }
+
+  private Promise<Unit> addChanges(List<StatementChange> changes) {
+    var exchanges = new KeyExchanges(scope);
+    return scope
+        .buffer()
+        .runPass(changes, exchanges::addChange)
+        .then(
+            _ -> {
+              temporaryRowsByPosition = exchanges.planTemporaryRows();
+              return scope.buffer().runPass(changes, this::addChange);
+            });
+  }
+
+  /** The updates to temporary keys take the even steps. */
+  private void addChange(StatementChange change) {
+    RowChange first = change.first();
+    RowChange last = change.last();
+    int step = 2 * change.step() + 1;
+    if (change.getNewRow() == null) {
+      if (!change.isInsert()) {
+        addEvent(first, step, RowEvent.Kind.DELETE, first.key(), first.key(), null);
+      }
+      return;
+    }
+    boolean isStored =
+        requireNonNull(scope.buffer().findChange(last.key())).position() == last.position();
+    byte[] payload = isStored ? null : last.payload();
+    if (change.isInsert()) {
+      addEvent(first, step, RowEvent.Kind.INSERT, last.key(), last.key(), payload);
+      return;
+    }
+    byte[] oldKey = first.key();
+    RowWrite.Put temporary = temporaryRowsByPosition.get(first.position());
+    if (temporary != null) {
+      oldKey = temporary.row().key();
+      addEvent(first, step - 1, RowEvent.Kind.UPDATE, first.key(), oldKey, temporary.payload());
+    }
+    addEvent(first, step, RowEvent.Kind.UPDATE, oldKey, last.key(), payload);
+  }
+
+  private void addEvent(
+      RowChange first,
+      int step,
+      RowEvent.Kind kind,
+      byte[] oldKey,
+      byte[] key,
+      byte @Nullable [] payload) {
+    request.addEvent(
+        first.key(),
+        new RowEvent(
+            step,
+            first.position(),
+            kind,
+            key,
+            Arrays.equals(oldKey, key) ? null : oldKey,
+            payload,
+            findTarget(first, kind)));
+  }
+
+  private RowEvent.@Nullable Target findTarget(RowChange change, RowEvent.Kind kind) {
+    Description earlier = history.findDescription(change.statementNumber(), change.tableId());
+    if (earlier == null) {
+      return null;
+    }
+    Schema schema = scope.schema();
+    Table table = schema.getTable(change.tableId()).getTable();
+    Publication.Operation operation =
+        switch (kind) {
+          case INSERT -> Publication.Operation.INSERT;
+          case UPDATE -> Publication.Operation.UPDATE;
+          case DELETE -> Publication.Operation.DELETE;
+        };
+    RowEvent.Target target = earlier.createTarget(operation);
+    return target.equals(Description.of(schema, table).createTarget(operation)) ? null : target;
+  }
+}
