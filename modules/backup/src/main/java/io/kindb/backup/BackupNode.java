@@ -1,5 +1,6 @@
 package io.kindb.backup;
 
+import io.kindb.backup.archive.ArchiveWriter;
 import io.kindb.backup.archive.Archive;
 import io.kindb.backup.archive.ObjectStore;
 import io.kindb.backup.protocol.BackupRequest;
@@ -106,6 +107,8 @@ public final class BackupNode {
       case BackupRequest.Command command -> forwardCommand(command);
       case BackupRequest.Forward(BackupRequest command) ->
           runCommand((BackupRequest.Command) command);
+      case BackupRequest.ReadClock _ ->
+          Promise.of(new BackupResponse.ClockReading(runtime.getWallClockMicros()));
       case BackupRequest.Task task -> tasks.pollTask(task, () -> runTask(task));
     };
   }
@@ -164,7 +167,7 @@ public final class BackupNode {
     return switch (task) {
       case BackupRequest.UploadBase upload -> uploadBase(upload);
       case BackupRequest.UploadLog upload ->
-          LogUpload.uploadLog(gateway, openArchive(upload.destination().url()), upload);
+          LogUpload.uploadLog(gateway, openWriter(upload.destination()), upload);
       case BackupRequest.Restore restore ->
           new ClusterRestore(runtime, openArchive(restore.url()), restore)
               .restoreCluster(control.getInitializer());
@@ -186,7 +189,11 @@ public final class BackupNode {
                 base.isEmpty()
                     ? Promise.of(new BackupResponse.NotLeader())
                     : BaseUpload.uploadBase(
-                        loop, openArchive(request.destination().url()), request, base.get()));
+                        loop, openWriter(request.destination()), request, base.get()));
+  }
+
+  private ArchiveWriter openWriter(BackupRequest.Destination destination) {
+    return ArchiveWriter.createForCluster(openArchive(destination.url()), destination.clusterId());
   }
 
   private Archive openArchive(String url) {

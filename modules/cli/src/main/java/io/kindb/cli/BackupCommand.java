@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -50,9 +51,30 @@ final class BackupCommand {
         "The backup to %s is %s.",
         String.valueOf(status.url()), status.isRunning() ? "running" : "stopped");
     printRanges(command, status.ranges());
+    printRetention(command, status.retentionSeconds());
     if (status.problem() != null) {
       command.printLine("Warning: %s", status.problem());
     }
+  }
+
+  private static void printRetention(Subcommand command, long retentionSeconds) {
+    if (retentionSeconds != 0) {
+      command.printLine("Its retention is %s.", formatDuration(retentionSeconds));
+    }
+  }
+
+  private static String formatDuration(long seconds) {
+    if (seconds % 86_400 == 0) {
+      return seconds / 86_400 + "d";
+    } else if (seconds % 3_600 == 0) {
+      return seconds / 3_600 + "h";
+    }
+    return seconds % 60 == 0 ? seconds / 60 + "m" : seconds + "s";
+  }
+
+  /** Returns whether the backup has a problem that prevents its progress. */
+  private static boolean isDelayed(BackupResponse.Status status) {
+    return status.problem() != null && !status.isAdvancing();
   }
 
   private static void printRanges(Subcommand command, List<RestorableRange> ranges) {
@@ -81,30 +103,30 @@ final class BackupCommand {
     @Option(
         names = "--retention",
         paramLabel = "DURATION",
-        defaultValue = "7d",
         converter = Arguments.DurationConverter.class,
-        description = "How far back a restore can go. Default: ${DEFAULT-VALUE}.")
-    long retentionSeconds;
+        description = "How far back a restore can go. Default: that of the backup at the URL, or 7d for a new one.")
+    @Nullable Long retentionSeconds;
 
     @Override
     protected void execute() throws InterruptedException {
-      if (retentionSeconds == 0) {
+      if (retentionSeconds != null && retentionSeconds == 0) {
         throw new CommandLine.ParameterException(getCommandLine(), "--retention must not be 0");
       }
       try (AdminClient client = openAdminClient()) {
-        if (!ClusterFeature.CHANGE_LOG.isActiveIn(client.fetchStatus().clusterVersion())) {
+        int clusterVersion = client.fetchStatus().clusterVersion();
+        if (!ClusterFeature.CHANGE_LOG.isActiveIn(clusterVersion)) {
           throw new CommandException("a backup needs every node to run this release");
         }
         BackupResponse.Status status =
-            sendCommand(client, new BackupRequest.Start(url, retentionSeconds));
+            sendCommand(client, new BackupRequest.Start(url, selectRetention(client, clusterVersion)));
         for (long progressNanos = System.nanoTime(); !status.isRangeOpen(); ) {
           if (!status.isRunning()) {
             throw new CommandException("the backup was stopped before it was restorable");
-          } else if (status.problem() == null) {
+          } else if (!isDelayed(status)) {
             progressNanos = System.nanoTime();
           } else if (System.nanoTime() - progressNanos > PROBLEM_TIMEOUT.toNanos()) {
             throw new CommandException(
-                "%s; the cluster keeps trying until 'kindb backup stop'", status.problem());
+                "%s; the cluster keeps trying until 'kindb backup stop --force'", status.problem());
           }
           Thread.sleep(POLL_INTERVAL_MILLIS);
           status = sendCommand(client, new BackupRequest.GetStatus());
@@ -112,25 +134,86 @@ final class BackupCommand {
         printStatus(this, status);
       }
     }
+
+    /** A coordinator of release 0.4.0 would store {@code STORED_RETENTION} as a retention of 0 s. */
+    private long selectRetention(AdminClient client, int clusterVersion)
+        throws InterruptedException {
+      if (retentionSeconds != null) {
+        return retentionSeconds;
+      } else if (ClusterFeature.BACKUP_COMMAND_OPTIONS.isActiveIn(clusterVersion)) {
+        return BackupRequest.Start.STORED_RETENTION;
+      } else if (sendCommand(client, new BackupRequest.GetStatus()).url() == null) {
+        return BackupRequest.Start.DEFAULT_RETENTION_SECONDS;
+      }
+      throw new CommandException(
+          "pass --retention: the stored one can be kept only once every node runs this release");
+    }
   }
 
   @Command(
       name = "stop",
-      description = "Archive the latest writes, and end the backup. It stays restorable.")
+      description =
+          "Archive the latest writes, and end the backup. It stays restorable. If they cannot be archived, the command fails and the backup continues.")
   static final class Stop extends HostCommand {
+    private static final Duration DELAY_TIMEOUT = Duration.ofSeconds(20);
+
+    @Option(
+        names = "--force",
+        description = "End the backup after 20 s even without the latest writes.")
+    boolean isForced;
+
     @Override
     protected void execute() throws InterruptedException {
       try (AdminClient client = openAdminClient()) {
+        boolean hasOptions =
+            ClusterFeature.BACKUP_COMMAND_OPTIONS.isActiveIn(client.fetchStatus().clusterVersion());
+        if (isForced && !hasOptions) {
+          throw new CommandException("--force needs every node to run this release");
+        }
         BackupResponse.Status status = sendCommand(client, new BackupRequest.Stop());
         if (status.url() == null) {
           throw new CommandException("the cluster has no backup");
         }
-        while (status.isRunning()) {
-          Thread.sleep(POLL_INTERVAL_MILLIS);
-          status = sendCommand(client, new BackupRequest.GetStatus());
+        status = awaitStop(client, status, hasOptions);
+        String problem = status.problem();
+        if (status.isRunning() && hasOptions) {
+          status =
+              sendCommand(
+                  client,
+                  isForced ? new BackupRequest.ForceStop() : new BackupRequest.CancelStop());
         }
         printStatus(this, status);
+        if (status.isRunning()) {
+          throw new CommandException(
+              "the latest writes are not archived, so the backup continues: %s. To end it without them, pass --force",
+              String.valueOf(problem));
+        } else if (status.problem() != null && !isForced) {
+          throw new CommandException("%s", status.problem());
+        }
       }
+    }
+
+    /** Returns the last status, which is that of a running backup after the timeout. */
+    private BackupResponse.Status awaitStop(
+        AdminClient client, BackupResponse.Status firstStatus, boolean hasOptions)
+        throws InterruptedException {
+      BackupResponse.Status status = firstStatus;
+      for (long progressNanos = System.nanoTime(); status.isRunning(); ) {
+        if (!isDelayed(status) && !isForced) {
+          progressNanos = System.nanoTime();
+        } else if (System.nanoTime() - progressNanos > DELAY_TIMEOUT.toNanos()) {
+          break;
+        }
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+        // Another command may have cancelled the stop.
+        status =
+            sendCommand(
+                client,
+                hasOptions && !status.isStopping()
+                    ? new BackupRequest.Stop()
+                    : new BackupRequest.GetStatus());
+      }
+      return status;
     }
   }
 
@@ -153,10 +236,11 @@ final class BackupCommand {
     @Override
     protected void execute() {
       ArchiveIndex index = openArchive(url).readIndex();
-      index.selectBase(/* time= */ null);
+      index.getLatestCut();
       List<RestorableRange> ranges = index.listRanges();
       if (!json) {
         printRanges(this, ranges);
+        printRetention(this, index.retentionSeconds());
         return;
       }
       ObjectNode status = formatRange(ranges.getLast());
@@ -181,7 +265,7 @@ final class BackupCommand {
     protected void execute() {
       Archive archive = openArchive(url);
       ArchiveIndex index = archive.readIndex();
-      index.selectBase(/* time= */ null);
+      index.getLatestCut();
       var verifier = new ArchiveVerifier(archive);
       index.listRestorableBases().forEach(verifier::verifyBase);
       printLine("All %d objects are intact.", verifier.getObjectCount());

@@ -13,7 +13,10 @@ public interface ObjectStore {
     ObjectStore openStore(String url);
   }
 
-  /** Creates or replaces an object, atomically and durably. */
+  /** Creates a directory and its parents, durably, if the store has directories. */
+  default void createDirectory(String directory) {}
+
+  /** Creates or replaces an object, atomically and durably. Its directory must exist. */
   void putObject(String name, byte[] content);
 
   /** Returns null if the object is absent. */

@@ -12,8 +12,12 @@ public record RestorableRange(Cut earliest, Cut latest) {
     return latest.timestamp();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return latestTimestamp() < earliestTimestamp();
+  }
+
+  boolean containsTimestamp(long timestamp) {
+    return earliestTimestamp() <= timestamp && timestamp <= latestTimestamp();
   }
 
   boolean containsTime(Instant time) {

@@ -1,5 +1,6 @@
 package io.kindb.backup.protocol;
 
+import io.kindb.runtime.Since;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.LogInterval;
 import io.kindb.runtime.Service;
@@ -30,9 +31,15 @@ public sealed interface BackupRequest {
 
   /** Starts a backup, or changes the retention of the one that runs to {@code url}. */
   @Tag(1)
-  record Start(String url, long retentionSeconds) implements Command {}
+  record Start(String url, long retentionSeconds) implements Command {
+    /** Keeps the retention of the backup at the URL. Needs cluster version 6. */
+    public static final long STORED_RETENTION = 0;
 
-  /** Archives the log up to now, if that is possible, and ends the backup. */
+    /** The retention of a new backup whose request has {@link #STORED_RETENTION}. */
+    public static final long DEFAULT_RETENTION_SECONDS = 7 * 86_400;
+  }
+
+  /** Ends the backup once every write before this request is restorable. */
   @Tag(2)
   record Stop() implements Command {}
 
@@ -44,6 +51,21 @@ public sealed interface BackupRequest {
    */
   @Tag(4)
   record Forward(BackupRequest command) implements BackupRequest {}
+
+  /** Ends the backup at once, and releases the log that is not archived. */
+  @Tag(5)
+  @Since(6)
+  record ForceStop() implements Command {}
+
+  /** Lets the backup continue, unless its {@link Stop} has completed. */
+  @Tag(6)
+  @Since(6)
+  record CancelStop() implements Command {}
+
+  /** Yields {@code ClockReading}. */
+  @Tag(7)
+  @Since(6)
+  record ReadClock() implements BackupRequest {}
 
   /** The backup that a task writes to. {@code chainId} is its holder id in the change logs. */
   record Destination(String url, long clusterId, long chainId) {}

@@ -1,5 +1,6 @@
 package io.kindb.backup.protocol;
 
+import io.kindb.runtime.Since;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.archive.RestorableRange;
 import io.kindb.runtime.Tag;
@@ -24,7 +25,10 @@ public sealed interface BackupResponse {
    * @param url null if it has never had one
    * @param ranges what the destination is known to hold, oldest first
    * @param isRangeOpen whether the last range is still being extended
-   * @param problem why the backup is not advancing, or null
+   * @param problem why the latest writes or some times are not restorable, or null
+   * @param isAdvancing whether the backup is known to make progress in spite of {@code problem}
+   * @param isStopping whether a {@code Stop} is waiting
+   * @param retentionSeconds 0 if the cluster cannot report it
    */
   @Tag(4)
   record Status(
@@ -32,10 +36,17 @@ public sealed interface BackupResponse {
       boolean isRunning,
       List<RestorableRange> ranges,
       boolean isRangeOpen,
-      @Nullable String problem)
+      @Nullable String problem,
+      @Since(6) boolean isAdvancing,
+      @Since(6) boolean isStopping,
+      @Since(6) long retentionSeconds)
       implements BackupResponse {
-    public static final Status NONE = new Status(null, false, List.of(), false, null);
+    public static final Status NONE = new Status(null, false, List.of(), false, null, false, false, 0);
   }
+
+  @Tag(5)
+  @Since(6)
+  record ClockReading(long wallClockMicros) implements BackupResponse {}
 
   /** For a log, the offsets are the sums over the partitions at both ends of the interval. */
   @Tag(10)

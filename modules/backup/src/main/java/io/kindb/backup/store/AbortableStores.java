@@ -33,6 +33,11 @@ public final class AbortableStores implements ObjectStore.Factory, AutoCloseable
     ObjectStore store = runCall(() -> stores.openStore(url));
     return new ObjectStore() {
       @Override
+      public void createDirectory(String directory) {
+        runAction(() -> store.createDirectory(directory));
+      }
+
+      @Override
       public void putObject(String name, byte[] content) {
         runAction(() -> store.putObject(name, content));
       }

@@ -21,11 +21,19 @@ import org.jspecify.annotations.Nullable;
 /** Objects as files below {@code root}, which only their owner can read. */
 record DirectoryStore(Path root) implements ObjectStore {
   @Override
+  public void createDirectory(String directory) {
+    try {
+      createDirectory(root.resolve(directory));
+    } catch (IOException exception) {
+      throw new BackupException("cannot write %s: %s", root.resolve(directory), exception);
+    }
+  }
+
+  @Override
   public void putObject(String name, byte[] content) {
     Path file = root.resolve(name);
     Path directory = requireNonNull(file.getParent());
     try {
-      createDirectory(directory);
       Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
       try {
         Files.write(temporaryFile, content);

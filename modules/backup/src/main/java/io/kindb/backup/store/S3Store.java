@@ -56,7 +56,7 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
               .overrideConfiguration(configuration -> configuration.apiCallTimeout(CALL_TIMEOUT))
               .build();
       return new S3Store(client, bucket, prefix);
-    } catch (SdkException exception) {
+    } catch (RuntimeException exception) {
       throw new BackupException("cannot configure the S3 client: %s", exception.getMessage());
     }
   }
@@ -138,10 +138,11 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
     return Region.of(System.getenv().getOrDefault("AWS_DEFAULT_REGION", Region.US_EAST_1.id()));
   }
 
+  /** The SDK does not wrap every failure: a {@code credential_process} gives other classes. */
   private <T> T callServer(String verb, String name, Supplier<T> call) {
     try {
       return call.get();
-    } catch (SdkException | UncheckedIOException exception) {
+    } catch (RuntimeException exception) {
       throw new BackupException(
           "cannot %s s3://%s/%s%s: %s", verb, bucket, prefix, name, exception.getMessage());
     }

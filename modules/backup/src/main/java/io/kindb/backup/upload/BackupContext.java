@@ -1,5 +1,11 @@
 package io.kindb.backup.upload;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.backup.archive.BackupException;
+import io.kindb.backup.archive.ArchiveWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.Archive;
@@ -56,6 +62,16 @@ final class BackupContext {
   /** Includes the proposed changes. */
   private @Nullable BackupState state;
 
+  private Promise<Unit> lastSave = Promise.done();
+
+  /** Both are null while {@code state} is, and are replaced when a backup starts. */
+  private @Nullable ExpectedIndex expectedIndex;
+
+  private @Nullable BackupClock clock;
+
+  /** Fails each unfinished call to the destination, which may hang. */
+  private final Set<Runnable> abortActions = new LinkedHashSet<>();
+
   BackupContext(
       NodeRuntime runtime,
       Gateway gateway,
@@ -71,6 +87,27 @@ final class BackupContext {
         storedState == null
             ? null
             : gateway.clusterVersion().decode(STATE_CODEC, storedState, "the state of a backup");
+    if (state != null) {
+      adoptBackup(state);
+    }
+  }
+
+  /** Makes {@code initialState} the origin of the expected indexes and of the measured time. */
+  void adoptBackup(BackupState initialState) {
+    expectedIndex = new ExpectedIndex(initialState);
+    clock = new BackupClock(runtime, loop, initialState.getLastMeasuredCut());
+  }
+
+  ExpectedIndex getExpectedIndex() {
+    return requireNonNull(expectedIndex, "the cluster has no backup");
+  }
+
+  BackupClock getClock() {
+    return requireNonNull(clock, "the cluster has no backup");
+  }
+
+  boolean isActive(ClusterFeature feature) {
+    return gateway.clusterVersion().isActive(feature);
   }
 
   @Nullable BackupState findState() {
@@ -97,18 +134,23 @@ final class BackupContext {
     return requireNonNull(findChain());
   }
 
-  /**
-   * Takes effect at once, and yields the state, with a new index timestamp, when it is replicated.
-   */
+  /** Takes effect at once, and yields the state when it is replicated. */
   Promise<BackupState> saveState(BackupState newState) {
-    long timestamp = Math.max(newState.index().timestamp() + 1, gateway.clock().nextTimestamp());
-    BackupState saved = newState.withIndex(newState.index().withTimestamp(timestamp));
-    state = saved;
-    return leadership
-        .propose(
+    state = newState;
+    if (newState.phase() == BackupState.Phase.STOPPED) {
+      abortActions.forEach(loop::execute);
+      abortActions.clear();
+    }
+    lastSave =
+        leadership.propose(
             new MetadataCommand.SaveBackupState(
-                gateway.clusterVersion().encode(STATE_CODEC, saved)))
-        .map(_ -> saved);
+                gateway.clusterVersion().encode(STATE_CODEC, newState)));
+    return lastSave.map(_ -> newState);
+  }
+
+  /** Completes when the current state is replicated. */
+  Promise<Unit> awaitReplication() {
+    return lastSave;
   }
 
   /** Ends the chain after a gap. A new one follows, with a new base. */
@@ -135,10 +177,43 @@ final class BackupContext {
     return new Archive(stores, url, gateway.clusterVersion());
   }
 
-  /** Runs {@code access} to the current destination on a worker thread. */
-  <T> Promise<T> accessArchive(Function<Archive, T> access) {
+  /**
+   * Runs {@code access} to the current destination on a worker thread. Fails when the backup stops,
+   * so that a call that hangs does not delay the next backup.
+   */
+  <T> Promise<T> accessArchive(Function<ArchiveWriter, T> access) {
     Archive archive = openArchive(getState().url());
-    return loop.executeBlocking(() -> access.apply(archive));
+    ExpectedIndex expected = getExpectedIndex();
+    var writer = new ArchiveWriter(archive, () -> expected.checkIndex(archive));
+    var result = new Promise<T>();
+    Runnable abortAction = () -> result.fail(new ChainEndedException());
+    abortActions.add(abortAction);
+    loop.executeBlocking(() -> access.apply(writer))
+        .andFinally(() -> abortActions.remove(abortAction))
+        .forwardTo(result);
+    return result;
+  }
+
+  /** Waits for the expected index. The other nodes' tasks know only the cluster's id. */
+  Promise<Unit> awaitOwnership(long chainId, String activity) {
+    return retryInChain(
+        chainId,
+        activity,
+        _ -> accessArchive(ArchiveWriter::checkOwner));
+  }
+
+  /** Repeats {@code write}. Fails if it finds objects missing, which must be uploaded again. */
+  Promise<Unit> writeManifest(long chainId, String activity, Predicate<ArchiveWriter> write) {
+    return retryInChain(chainId, activity, _ -> accessArchive(write::test))
+        .map(
+            isComplete -> {
+              if (!isComplete) {
+                throw new BackupException(
+                    "%s lacks objects that were just written; every node must see the same destination",
+                    getState().url());
+              }
+              return Unit.VALUE;
+            });
   }
 
   BackupRequest.Destination createDestination(long chainId) {
@@ -197,7 +272,8 @@ final class BackupContext {
               if (!(failure instanceof OperationalFailure)) {
                 return Promise.failed(failure);
               }
-              if (leadership.isActive() && !(failure instanceof ChainEndedException)) {
+              if (leadership.isActive()
+ && getPhase() != BackupState.Phase.STOPPED && !(failure instanceof ChainEndedException)) {
                 recordProblem(activity, activity + " failed: " + failure.getMessage());
               }
               return leadership.sleep(RETRY_DELAY_MILLIS).map(_ -> Optional.empty());

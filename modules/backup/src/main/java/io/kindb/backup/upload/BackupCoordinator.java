@@ -1,5 +1,8 @@
 package io.kindb.backup.upload;
 
+import java.time.Instant;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.backup.archive.ArchiveWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.Archive;
@@ -33,9 +36,6 @@ public final class BackupCoordinator {
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
   private static final Duration MAX_NORMAL_LAG = Duration.ofSeconds(30);
 
-  /** How long a stop waits for the last interval. */
-  private static final long STOP_TIMEOUT_MILLIS = 20_000;
-
   /** Keeps each task of a worker thread short. */
   private static final int MAX_DELETION_COUNT = 256;
 
@@ -47,7 +47,15 @@ public final class BackupCoordinator {
 
   private long nextIntervalMillis;
   private List<Long> collectedBaseIds = List.of();
-  private boolean isStarting;
+
+  /** The URL of the last start, until its destination has answered. */
+  private @Nullable String startingUrl;
+
+  /** Follows the last stop request, or at least the start of this leadership. */
+  private long stopTimestamp;
+
+  /** The monotonic time at which the last published interval, or else the work, has begun. */
+  private long publishedMillis;
 
   /** {@code gateway} is that of loop 0. */
   public BackupCoordinator(
@@ -57,6 +65,8 @@ public final class BackupCoordinator {
       ObjectStore.Factory stores) {
     this.leadership = leadership;
     context = new BackupContext(runtime, gateway, leadership, stores);
+    stopTimestamp = gateway.clock().nextTimestamp();
+    publishedMillis = context.loop.getMonotonicMillis();
   }
 
   public void start() {
@@ -67,10 +77,6 @@ public final class BackupCoordinator {
         this::archiveNextInterval);
     repeatWhenDue(
         "taking a base", bases::isBaseDue, () -> bases.addBase().map(_ -> requestInterval()));
-    repeatWhenDue(
-        "stopping",
-        () -> context.getPhase() == BackupState.Phase.STOPPING,
-        this::enforceStopTimeout);
     repeatWhenDue("releasing the logs", this::hasEndedChain, this::releaseEndedChain);
     repeatWhenDue("deleting expired objects", this::mayHaveGarbage, this::deleteGarbage);
   }
@@ -84,7 +90,9 @@ public final class BackupCoordinator {
                 switch (command) {
                   case BackupRequest.Start start -> startBackup(start);
                   case BackupRequest.Stop _ -> stopBackup();
-                  case BackupRequest.GetStatus _ -> Promise.of(getStatus());
+                  case BackupRequest.ForceStop _ -> forceStop();
+                  case BackupRequest.CancelStop _ -> cancelStop();
+                  case BackupRequest.GetStatus _ -> reportStatus();
                 });
   }
 
@@ -93,35 +101,53 @@ public final class BackupCoordinator {
     if (state == null) {
       return BackupResponse.Status.NONE;
     }
-    BackupState.Chain chain = state.chain();
-    boolean isRangeOpen =
-        chain != null
-            && publishedIndex != null
-            && publishedIndex.listRestorableBases().stream()
-                .anyMatch(base -> base.chainId() == chain.id());
+    String delay = findDelay(state);
+    boolean hasOptions = context.isActive(ClusterFeature.BACKUP_COMMAND_OPTIONS);
     return new BackupResponse.Status(
         state.url(),
         state.phase() != BackupState.Phase.STOPPED,
         state.publishedRanges(),
-        isRangeOpen,
-        findProblem(state));
+        state.isRangeOpen(),
+        delay != null ? delay : findRestriction(state),
+        hasOptions && delay == null,
+        hasOptions && state.phase() == BackupState.Phase.STOPPING,
+        hasOptions ? state.retentionSeconds() : 0);
   }
 
-  private @Nullable String findProblem(BackupState state) {
+  /** Returns why the backup makes no progress, or null. */
+  private @Nullable String findDelay(BackupState state) {
     String failure = context.findFailure();
-    BackupState.Chain chain = state.chain();
-    if (failure != null || chain == null || chain.endTimestamp() == 0) {
+    if (failure != null || state.phase() == BackupState.Phase.STOPPED) {
       return failure;
     }
-    Cut end = chain.end();
-    Duration lag = Duration.between(end.getTime(), context.drawCut().getTime());
-    if (lag.compareTo(MAX_NORMAL_LAG) > 0) {
-      return "the last %d s are not archived: a partition or the destination is slow or unavailable"
-          .formatted(lag.toSeconds());
+    long lagMillis = context.loop.getMonotonicMillis() - publishedMillis;
+    if (publishedIndex == null && state.isRangeOpen()) {
+      // Only the wall clock knows how far an earlier leader was behind.
+      Instant endTime = state.publishedRanges().getLast().latest().getTime();
+      lagMillis =
+          Math.max(lagMillis, Duration.between(endTime, context.drawCut().getTime()).toMillis());
     }
+    return lagMillis > MAX_NORMAL_LAG.toMillis()
+        ? "the last %d s are not archived: a partition or the destination is slow or unavailable"
+            .formatted(lagMillis / 1_000)
+        : null;
+  }
+
+  /** Returns what a backup that makes progress cannot restore, or null. */
+  private @Nullable String findRestriction(BackupState state) {
+    if (state.phase() == BackupState.Phase.STOPPED) {
+      return null;
+    }
+    if (!state.isRangeOpen()) {
+      // Without isAdvancing, a command would take it for a delay, and stop waiting for the base.
+      return context.isActive(ClusterFeature.BACKUP_COMMAND_OPTIONS)
+          ? "the latest writes are not restorable until a new base is complete"
+          : null;
+    }
+    Cut end = state.publishedRanges().getLast().latest();
     return end.hasSynchronizedClocks()
         ? null
-        : "the nodes' clocks are %d ms apart, so only the ends of the log's intervals are restorable"
+        : "the nodes' clocks are or were %d ms apart, so only the ends of the log's intervals are restorable"
             .formatted(end.computeClockOffset().toMillis());
   }
 
@@ -140,85 +166,124 @@ public final class BackupCoordinator {
   }
 
   private Promise<BackupResponse> startBackup(BackupRequest.Start request) {
-
-    if (isStarting || context.getPhase() == BackupState.Phase.STOPPING) {
+    String url = request.url();
+    if (url.equals(startingUrl) || context.getPhase() == BackupState.Phase.STOPPING) {
       return Promise.of(new BackupResponse.Pending());
     }
     if (context.getPhase() == BackupState.Phase.RUNNING) {
       BackupState state = context.getState();
-      if (!state.url().equals(request.url())) {
+      if (!state.url().equals(url)) {
         throw new BackupException("a backup to %s is running; stop it first", state.url());
       }
-      return context
-          .saveState(state.withSettings(request.retentionSeconds(), state.phase()))
-          .map(_ -> getStatus());
+      return saveAndReport(
+          state.withSettings(selectRetention(request, state.index()), state.phase()));
     }
-    isStarting = true;
-    return claimDestination(request.url())
+    // A start to another URL supersedes this one, whose destination may never answer.
+    startingUrl = url;
+    return claimDestination(url)
         .then(
             index -> {
-              BackupState previous = context.findState();
-              publishedIndex = null;
-              context.clearProblems();
-              requestInterval();
-              return context.saveState(
-                  new BackupState(
-                      request.url(),
-                      request.retentionSeconds(),
-                      BackupState.Phase.RUNNING,
-                      index,
-                      index.listRanges(),
-                      null,
-                      previous == null ? List.of() : previous.endedChainIds()));
+              if (!url.equals(startingUrl) || context.getPhase() != BackupState.Phase.STOPPED) {
+                throw new BackupException("another start has superseded the one to %s", url);
+              }
+              return beginBackup(request, index);
             })
-        .andFinally(() -> isStarting = false)
-        .map(_ -> getStatus());
+        .andFinally(() -> startingUrl = url.equals(startingUrl) ? null : startingUrl);
   }
 
   /** Yields the destination's index, which is new unless this cluster has written there before. */
   private Promise<ArchiveIndex> claimDestination(String url) {
     Archive archive = context.openArchive(url);
-    long clusterId = context.getImage().clusterId();
-    var emptyIndex = new ArchiveIndex(clusterId, context.getPartitionCount(), 0, List.of());
-    return context.loop.executeBlocking(
-        () -> {
-          if (archive.findIndex().isEmpty()) {
-            archive.writeIndex(emptyIndex);
-          }
-          archive.checkOwner(clusterId);
-          return archive.readIndex();
-        });
+    var emptyIndex =
+        new ArchiveIndex(
+            context.getImage().clusterId(),
+            context.getPartitionCount(),
+            0,
+            List.of(),
+            0,
+            List.of());
+    return context.loop.executeBlocking(() -> ArchiveWriter.claimDestination(archive, emptyIndex));
+  }
+
+  /** The timestamps of the indexes ascend across URLs, so a later one is not this cluster's. */
+  private Promise<BackupResponse> beginBackup(BackupRequest.Start request, ArchiveIndex index) {
+    BackupState previous = context.findState();
+    long timestamp = previous == null ? 0 : previous.index().timestamp();
+    if (index.timestamp() > timestamp) {
+      throw ExpectedIndex.createCopyError(request.url());
+    }
+    var state =
+        new BackupState(
+            request.url(),
+            selectRetention(request, index),
+            BackupState.Phase.RUNNING,
+            // One timestamp must not name two indexes: the other may return with its mount.
+            index.timestamp() == timestamp ? index : index.withTimestamp(timestamp + 1),
+            index.listRanges(),
+            null,
+            previous == null ? List.of() : previous.endedChainIds());
+    publishedIndex = null;
+    publishedMillis = context.loop.getMonotonicMillis();
+    context.adoptBackup(state);
+    context.clearProblems();
+    requestInterval();
+    return saveAndReport(state);
+  }
+
+  /** {@code index} is that of the request's URL. */
+  private long selectRetention(BackupRequest.Start request, ArchiveIndex index) {
+    BackupState previous = context.findState();
+    if (request.retentionSeconds() != BackupRequest.Start.STORED_RETENTION) {
+      return request.retentionSeconds();
+    } else if (previous != null && previous.url().equals(request.url())) {
+      return previous.retentionSeconds();
+    } else if (index.retentionSeconds() != 0) {
+      return index.retentionSeconds();
+    } else if (index.bases().isEmpty()) {
+      return BackupRequest.Start.DEFAULT_RETENTION_SECONDS;
+    }
+    throw new BackupException(
+        "the backup at %s does not record its retention; pass --retention", request.url());
   }
 
   private Promise<BackupResponse> stopBackup() {
-    if (context.getPhase() != BackupState.Phase.RUNNING) {
-      return Promise.of(getStatus());
+    if (context.getPhase() == BackupState.Phase.STOPPED) {
+      return reportStatus();
     }
+    stopTimestamp = context.gateway.clock().nextTimestamp();
     requestInterval();
-    return context
-        .saveState(context.getState().withPhase(BackupState.Phase.STOPPING))
-        .map(_ -> getStatus());
+    return saveAndReport(context.getState().withPhase(BackupState.Phase.STOPPING));
   }
 
-  private Promise<?> enforceStopTimeout() {
-    return leadership
-        .waitUntil(() -> context.getPhase() != BackupState.Phase.STOPPING, STOP_TIMEOUT_MILLIS)
-        .then(
-            hasStopped -> {
-              if (!hasStopped) {
-                context.recordProblem(
-                    "the last interval", "the backup has stopped without the latest writes");
-              }
-              return finishStop();
-            });
-  }
-
-  private Promise<Unit> finishStop() {
+  private Promise<BackupResponse> cancelStop() {
     return context.getPhase() == BackupState.Phase.STOPPING
-        ? context
-            .saveState(context.getState().withoutChain().withPhase(BackupState.Phase.STOPPED))
-            .map(_ -> Unit.VALUE)
-        : Promise.done();
+        ? saveAndReport(context.getState().withPhase(BackupState.Phase.RUNNING))
+        : reportStatus();
+  }
+
+  private Promise<BackupResponse> forceStop() {
+    if (context.getPhase() == BackupState.Phase.STOPPED) {
+      return reportStatus();
+    }
+    Promise<BackupState> saved = finishStop();
+    context.recordProblem("the last interval", "the backup has stopped without the latest writes");
+    return saved.then(_ -> reportStatus());
+  }
+
+  private Promise<BackupState> finishStop() {
+    context.clearProblems();
+    return context.saveState(
+        context.getState().withoutChain().withPhase(BackupState.Phase.STOPPED));
+  }
+
+  private Promise<BackupResponse> saveAndReport(BackupState state) {
+    return context.saveState(state).then(_ -> reportStatus());
+  }
+
+  /** A stop is reported only once it is replicated: the next leader would otherwise continue. */
+  private Promise<BackupResponse> reportStatus() {
+    BackupResponse.Status status = getStatus();
+    return context.awaitReplication().map(_ -> status);
   }
 
   private Unit requestInterval() {
@@ -233,41 +298,49 @@ public final class BackupCoordinator {
         .waitUntil(() -> nextIntervalMillis == 0, delayMillis)
         .then(
             _ -> {
-              BackupState.Phase phase = context.getPhase();
-              if (phase == BackupState.Phase.STOPPED) {
+              if (context.getPhase() == BackupState.Phase.STOPPED) {
                 return Promise.done();
               }
-              nextIntervalMillis = context.loop.getMonotonicMillis() + ARCHIVE_INTERVAL_MILLIS;
+              long startMillis = context.loop.getMonotonicMillis();
+              nextIntervalMillis = startMillis + ARCHIVE_INTERVAL_MILLIS;
+              BackupState.Chain chain = context.findChain();
+              long startTimestamp = chain == null ? 0 : chain.endTimestamp();
               return new LogArchiver(context)
                   .archiveInterval()
-                  .then(
-                      state ->
-                          publishIndex(state)
-                              .then(
-                                  _ ->
-                                      phase == BackupState.Phase.STOPPING
-                                          ? finishStop()
-                                          : advanceHolds(requireNonNull(state.chain()))));
+                  .then(state -> publishIndex(state, startMillis))
+                  .then(state -> continueChain(requireNonNull(state.chain()), startTimestamp));
             });
   }
 
-  private Promise<BackupState> publishIndex(BackupState state) {
+  /**
+   * A stop needs two intervals after its request. The first reads from every partition, and so
+   * raises this node's clock above each acknowledged write, whatever the clock of its leader.
+   */
+  private Promise<Unit> continueChain(BackupState.Chain chain, long intervalStartTimestamp) {
+    context.getChain(chain.id());
+    if (context.getPhase() == BackupState.Phase.STOPPING && context.getState().isRangeOpen()) {
+      if (intervalStartTimestamp > stopTimestamp) {
+        return finishStop().map(_ -> Unit.VALUE);
+      }
+      requestInterval();
+    }
+    return advanceHolds(chain);
+  }
+
+  private Promise<BackupState> publishIndex(BackupState state, long startMillis) {
     long chainId = requireNonNull(state.chain()).id();
     ArchiveIndex index = state.index();
     return context
         .retryInChain(
             chainId,
             "writing the index",
-            _ ->
-                context.accessArchive(
-                    archive -> {
-                      archive.checkOwner(index.clusterId());
-                      return archive.writeIndex(index);
-                    }))
+            _ -> context.accessArchive(writer -> writer.writeIndex(index)))
         .then(
             _ -> {
               context.getChain(chainId);
+              context.getExpectedIndex().recordPublication(index.timestamp());
               publishedIndex = index;
+              publishedMillis = startMillis;
               return context.saveState(context.getState().withPublishedRanges(index.listRanges()));
             });
   }
@@ -301,7 +374,7 @@ public final class BackupCoordinator {
   private Promise<?> deleteGarbage() {
     ArchiveIndex index = requireNonNull(publishedIndex);
     return context
-        .accessArchive(archive -> archive.deleteGarbage(index, MAX_DELETION_COUNT))
+        .accessArchive(writer -> writer.deleteGarbage(index, MAX_DELETION_COUNT))
         .map(
             hasDeleted -> {
               collectedBaseIds = hasDeleted ? List.of() : index.listBaseIds();

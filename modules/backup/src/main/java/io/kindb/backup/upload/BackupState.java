@@ -1,5 +1,6 @@
 package io.kindb.backup.upload;
 
+import java.util.Comparator;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.RestorableRange;
@@ -9,8 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster's backup, as its metadata group stores it. Phases go from RUNNING to STOPPING to
- * STOPPED.
+ * A cluster's backup, as its metadata group stores it. Phases go from RUNNING to STOPPING, and
+ * then to STOPPED or back.
  *
  * @param index is copied to the destination after it has been replicated
  * @param publishedRanges those of the last index that is known to have reached the destination
@@ -49,6 +50,27 @@ record BackupState(
     long endTimestamp() {
       return end.timestamp();
     }
+  }
+
+  /** Returns whether the destination is known to have a range that the current chain extends. */
+  boolean isRangeOpen() {
+    return chain != null
+        && !publishedRanges.isEmpty()
+        && index.listRestorableBases().stream()
+            .anyMatch(
+                base ->
+                    base.chainId() == chain.id
+                        && base.range().earliestTimestamp()
+                            <= publishedRanges.getLast().latestTimestamp());
+  }
+
+  /** Returns the archived cut with the highest measured time. */
+  Cut getLastMeasuredCut() {
+    return Stream.concat(
+            Stream.of(chain == null ? Cut.NONE : chain.end),
+            index.bases().stream().map(base -> base.range().latest()))
+        .max(Comparator.comparingLong(Cut::elapsedMillis))
+        .orElseThrow();
   }
 
   BackupState withSettings(long newRetentionSeconds, Phase newPhase) {

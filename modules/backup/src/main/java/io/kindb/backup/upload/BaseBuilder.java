@@ -1,5 +1,6 @@
 package io.kindb.backup.upload;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.ArchiveIndex;
@@ -44,8 +45,7 @@ record BaseBuilder(BackupContext context) {
    */
   boolean isBaseDue() {
     BackupState.Chain chain = context.findChain();
-    if (context.getPhase() != BackupState.Phase.RUNNING
-        || chain == null
+    if (chain == null
         || chain.endOffset() == BackupState.Chain.UNKNOWN_OFFSET) {
       return false;
     }
@@ -53,13 +53,21 @@ record BaseBuilder(BackupContext context) {
     if (bases.isEmpty() || bases.getLast().chainId() != chain.id()) {
       return true;
     }
+    RestorableRange range = bases.getLast().range();
+    if (context.getPhase() != BackupState.Phase.RUNNING || range.isEmpty()) {
+      return false;
+    }
     long retentionSeconds = context.getState().retentionSeconds();
     boolean isLogLong =
         chain.bytesSinceBase() > Math.max(MIN_LOG_BYTES_PER_BASE, bases.getLast().sizeBytes());
     long intervalSeconds =
         Math.min(MAX_INTERVAL_SECONDS, retentionSeconds / (isLogLong ? MAX_BASE_COUNT : 2));
-    return chain.end().wallClockMicros() - bases.getLast().range().earliest().wallClockMicros()
-        > TimeUnit.SECONDS.toMicros(Math.max(1, intervalSeconds));
+    // Either clock suffices, and so does a step back: an early base loses nothing.
+    long ageMillis =
+        Math.max(
+            Duration.between(range.earliest().getTime(), chain.end().getTime()).abs().toMillis(),
+            chain.end().elapsedMillis() - range.earliest().elapsedMillis());
+    return ageMillis > TimeUnit.SECONDS.toMillis(Math.max(1, intervalSeconds));
   }
 
   /** Must be called only while {@link #isBaseDue}. */
@@ -78,7 +86,9 @@ record BaseBuilder(BackupContext context) {
                     "the metadata group lacks its state at %s",
                     Timestamps.toInstant(chain.endTimestamp()));
               }
-              return uploadPartitions(chain.id(), baseId)
+              return context
+                  .awaitOwnership(chain.id(), "starting a base")
+                  .then(_ -> uploadPartitions(chain.id(), baseId))
                   .then(objects -> finishBase(chain, baseId, new BaseManifest(metadata, objects)));
             });
   }
@@ -148,10 +158,10 @@ record BaseBuilder(BackupContext context) {
       BackupState.Chain start, long baseId, BaseManifest manifest) {
     Cut earliest = context.drawCut();
     return context
-        .retryInChain(
+        .writeManifest(
             start.id(),
             "writing the manifest of a base",
-            _ -> context.accessArchive(archive -> archive.writeBaseManifest(baseId, manifest)))
+            writer -> writer.writeBaseManifest(baseId, manifest))
         .then(
             _ -> {
               BackupState.Chain chain = context.getChain(start.id());

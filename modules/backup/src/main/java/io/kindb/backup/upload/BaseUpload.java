@@ -2,7 +2,7 @@ package io.kindb.backup.upload;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.ArchiveWriter;
 import io.kindb.backup.archive.BaseChunk;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.protocol.BackupRequest;
@@ -25,7 +25,7 @@ public final class BaseUpload {
   private static final int PAUSE_PER_WORK_DURATION = 5;
 
   private final EventLoop loop;
-  private final Archive archive;
+  private final ArchiveWriter writer;
   private final BackupRequest.UploadBase request;
   private final PartitionBase base;
   private final List<DataObject> objects = new ArrayList<>();
@@ -34,9 +34,9 @@ public final class BaseUpload {
   private byte @Nullable [] nextKey;
 
   private BaseUpload(
-      EventLoop loop, Archive archive, BackupRequest.UploadBase request, PartitionBase base) {
+      EventLoop loop, ArchiveWriter writer, BackupRequest.UploadBase request, PartitionBase base) {
     this.loop = loop;
-    this.archive = archive;
+    this.writer = writer;
     this.request = request;
     this.base = base;
     nextKey = Storage.createGroupPrefix(request.partitionId());
@@ -44,10 +44,9 @@ public final class BaseUpload {
 
   /** Closes {@code base}. */
   public static Promise<BackupResponse> uploadBase(
-      EventLoop loop, Archive archive, BackupRequest.UploadBase request, PartitionBase base) {
-    var upload = new BaseUpload(loop, archive, request, base);
-    return loop.executeBlocking(() -> archive.checkOwner(request.destination().clusterId()))
-        .then(_ -> Promise.repeatWhile(upload::uploadNextChunk))
+      EventLoop loop, ArchiveWriter writer, BackupRequest.UploadBase request, PartitionBase base) {
+    var upload = new BaseUpload(loop, writer, request, base);
+    return Promise.repeatWhile(upload::uploadNextChunk)
         .andFinally(base.storage()::close)
         .map(_ -> new BackupResponse.Uploaded(upload.objects, 0, 0));
   }
@@ -57,13 +56,13 @@ public final class BaseUpload {
     long startMillis = loop.getMonotonicMillis();
     return loop.executeBlocking(
             () ->
-                archive.sealBaseChunk(
+                writer.sealBaseChunk(
                     request.baseId(), objectId, request.partitionId(), readNextChunk()))
         .then(
             chunk -> {
               Promise<Unit> pause =
                   startPause(loop.getMonotonicMillis() - startMillis, chunk.object());
-              return loop.executeBlocking(() -> archive.writeBaseChunk(chunk))
+              return loop.executeBlocking(() -> writer.writeBaseChunk(chunk))
                   .then(
                       object -> {
                         objects.add(object);

@@ -1,5 +1,9 @@
 package io.kindb.backup.upload;
 
+import java.time.Duration;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.replication.Replica;
+import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.archive.LogInterval;
@@ -29,12 +33,29 @@ record LogArchiver(BackupContext context) {
   Promise<BackupState> archiveInterval() {
     return establishChain()
         .then(
-            chain -> {
-              Cut end = context.drawCut();
-              var interval = new LogInterval(chain.endTimestamp(), end.timestamp());
-              return uploadShares(chain.id(), interval)
-                  .then(shares -> finishInterval(chain, end, shares));
-            });
+            chain ->
+                context
+                    .awaitOwnership(chain.id(), "archiving an interval")
+                    .then(_ -> context.getClock().drawCut(chain.end(), listPeerVoterIds()))
+                    .then(
+                        end ->
+                            uploadShares(
+                                    chain.id(),
+                                    new LogInterval(chain.endTimestamp(), end.timestamp()))
+                                .then(shares -> finishInterval(chain, end, shares))));
+  }
+
+  private List<Integer> listPeerVoterIds() {
+    int localNodeId = context.gateway.network().getLocalNodeId();
+    return context
+        .getImage()
+        .topology()
+        .assignments()
+        .get(Replica.METADATA_GROUP_ID)
+        .listNodeIds()
+        .stream()
+        .filter(nodeId -> nodeId != localNodeId)
+        .toList();
   }
 
   /** The holder id is replicated before any group has it, so that every hold is released. */
@@ -121,7 +142,10 @@ record LogArchiver(BackupContext context) {
     return context
         .saveState(context.getState())
         .then(_ -> writeManifest(chain, end, objects))
-        .then(_ -> saveInterval(chain.id(), end, endOffset, endOffset - startOffset));
+        .then(_ -> findMinBaseId(chain.id(), end))
+        .then(
+            minBaseId ->
+                saveInterval(chain.id(), end, endOffset, endOffset - startOffset, minBaseId));
   }
 
   private Promise<Unit> writeManifest(BackupState.Chain chain, Cut end, List<DataObject> objects) {
@@ -136,19 +160,56 @@ record LogArchiver(BackupContext context) {
       return context.endChain(chainId, "the metadata group has dropped its log");
     }
     var manifest = new LogManifest(end, commands, objects);
-    return context.retryInChain(
+    return context.writeManifest(
         chainId,
         "writing the manifest of the log",
-        _ -> context.accessArchive(archive -> archive.writeLogManifest(interval, manifest)));
+        writer -> writer.writeLogManifest(interval, manifest));
   }
 
-  private Promise<BackupState> saveInterval(long chainId, Cut end, long endOffset, long sizeBytes) {
-    long bytesSinceBase = context.getChain(chainId).bytesSinceBase() + sizeBytes;
+  /** Yields the id of the last complete base that covers the retention, or 0 if none expires. */
+  private Promise<Long> findMinBaseId(long chainId, Cut end) {
     BackupState state = context.getState();
-    long cutoffMicros = end.wallClockMicros() - TimeUnit.SECONDS.toMicros(state.retentionSeconds());
+    List<ArchiveIndex.Base> bases =
+        state.index().listReplacingBases(Duration.ofSeconds(state.retentionSeconds()), end);
+    if (bases.isEmpty()) {
+      return Promise.of(0L);
+    }
+    return context
+        .retryInChain(
+            chainId,
+            "checking a base",
+            _ ->
+                context.accessArchive(
+                    writer ->
+                        bases.stream()
+                            .map(ArchiveIndex.Base::id)
+                            .filter(writer.archive()::isBaseComplete)
+                            .findFirst()
+                            .orElse(0L)))
+        .map(baseId -> context.getState().retentionSeconds() == state.retentionSeconds() ? baseId : 0);
+  }
+
+  private Promise<BackupState> saveInterval(
+      long chainId, Cut end, long endOffset, long sizeBytes, long minBaseId) {
+    BackupState.Chain chain = context.getChain(chainId);
+    BackupState state = context.getState();
+    ArchiveIndex index =
+        context
+            .getClock()
+            .findStep(chain.end(), end)
+            .map(state.index()::withClockStep)
+            .orElse(state.index())
+            .withLogEnd(chainId, end)
+            .withoutBasesBefore(minBaseId)
+            .withRetention(
+                context.isActive(ClusterFeature.BACKUP_COMMAND_OPTIONS)
+                    ? state.retentionSeconds()
+                    : 0)
+            .withTimestamp(context.getExpectedIndex().drawTimestamp(context.loop.getRandom()));
     return context.saveState(
         state
-            .withChain(new BackupState.Chain(chainId, end, endOffset, bytesSinceBase))
-            .withIndex(state.index().withLogEnd(chainId, end).withoutExpiredBases(cutoffMicros)));
+            .withChain(
+                new BackupState.Chain(chainId, end, endOffset, chain.bytesSinceBase() + sizeBytes))
+            .withIndex(index));
   }
 }

@@ -1,6 +1,6 @@
 package io.kindb.backup.upload;
 
-import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.ArchiveWriter;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.archive.LogChunk;
 import io.kindb.backup.archive.LogInterval;
@@ -25,7 +25,7 @@ public final class LogUpload {
   private static final int MAX_READER_COUNT = 8;
 
   private final Gateway gateway;
-  private final Archive archive;
+  private final ArchiveWriter writer;
   private final BackupRequest.UploadLog request;
   private final List<DataObject> objects = new ArrayList<>();
   private List<LogChunk.Section> sections = new ArrayList<>();
@@ -38,23 +38,20 @@ public final class LogUpload {
   private long entryBytes;
   private int lostPartitionId;
 
-  private LogUpload(Gateway gateway, Archive archive, BackupRequest.UploadLog request) {
+  private LogUpload(Gateway gateway, ArchiveWriter writer, BackupRequest.UploadLog request) {
     this.gateway = gateway;
-    this.archive = archive;
+    this.writer = writer;
     this.request = request;
   }
 
   public static Promise<BackupResponse> uploadLog(
-      Gateway gateway, Archive archive, BackupRequest.UploadLog request) {
-    var upload = new LogUpload(gateway, archive, request);
+      Gateway gateway, ArchiveWriter writer, BackupRequest.UploadLog request) {
+    var upload = new LogUpload(gateway, writer, request);
     List<Integer> partitionIds =
         IntStream.rangeClosed(request.firstPartitionId(), request.lastPartitionId())
             .boxed()
             .toList();
-    return gateway
-        .loop()
-        .executeBlocking(() -> archive.checkOwner(request.destination().clusterId()))
-        .then(_ -> Parallel.forEach(partitionIds, MAX_READER_COUNT, upload::readPartition))
+    return Parallel.forEach(partitionIds, MAX_READER_COUNT, upload::readPartition)
         .then(_ -> upload.writeChunk())
         .map(_ -> upload.createResponse());
   }
@@ -111,7 +108,7 @@ public final class LogUpload {
                       gateway
                           .loop()
                           .executeBlocking(
-                              () -> archive.writeLogChunk(request.interval(), objectId, chunk)))
+                              () -> writer.writeLogChunk(request.interval(), objectId, chunk)))
               .map(
                   object -> {
                     objects.add(object);

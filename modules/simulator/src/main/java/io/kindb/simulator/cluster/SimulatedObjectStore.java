@@ -1,5 +1,7 @@
 package io.kindb.simulator.cluster;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.kindb.backup.archive.BackupException;
 import io.kindb.backup.archive.ObjectStore;
 import java.util.List;
@@ -12,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Objects in memory. A call can be made to fail, before or after its effect. */
 public final class SimulatedObjectStore implements ObjectStore {
-  private final NavigableMap<String, byte[]> objectsByName = new TreeMap<>();
+  private record FileSystem(NavigableMap<String, byte[]> objectsByName, Set<String> directories) {}
+
+  private final FileSystem mounted = new FileSystem(new TreeMap<>(), new HashSet<>());
+  private final FileSystem belowMountPoint = new FileSystem(new TreeMap<>(), new HashSet<>());
+  private FileSystem visible = mounted;
   private BooleanSupplier failureSource = () -> false;
 
   /** Each call fails if {@code source} returns true. */
@@ -30,20 +36,34 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   /** Returns the objects themselves, for a test to damage. */
   public NavigableMap<String, byte[]> getObjects() {
-    return objectsByName;
+    return mounted.objectsByName;
+  }
+
+  /** While it is unmounted, calls succeed in another file system, which is empty at first. */
+  public void setMounted(boolean isMounted) {
+    visible = isMounted ? mounted : belowMountPoint;
+  }
+
+  @Override
+  public void createDirectory(String directory) {
+    drawFailure();
+    visible.directories.add(directory);
   }
 
   @Override
   public void putObject(String name, byte[] content) {
     drawFailure();
-    objectsByName.put(name, content);
+    if (!visible.directories.contains(name.substring(0, name.lastIndexOf('/')))) {
+      throw new BackupException("the directory of %s does not exist", name);
+    }
+    visible.objectsByName.put(name, content);
     drawFailure();
   }
 
   @Override
   public byte @Nullable [] findObject(String name) {
     drawFailure();
-    return objectsByName.get(name);
+    return visible.objectsByName.get(name);
   }
 
   @Override
@@ -59,12 +79,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public void deleteTree(String name) {
     drawFailure();
-    objectsByName.remove(name);
+    visible.objectsByName.remove(name);
     getTree(name).clear();
   }
 
   private SortedMap<String, byte[]> getTree(String directory) {
-    return objectsByName.subMap(directory + "/", directory + (char) ('/' + 1));
+    return visible.objectsByName.subMap(directory + "/", directory + (char) ('/' + 1));
   }
 
   private void drawFailure() {
