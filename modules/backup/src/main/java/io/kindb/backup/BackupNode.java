@@ -1,7 +1,7 @@
 package io.kindb.backup;
 
-import io.kindb.backup.archive.ArchiveWriter;
 import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.ArchiveWriter;
 import io.kindb.backup.archive.ObjectStore;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;

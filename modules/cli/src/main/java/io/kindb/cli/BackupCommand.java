@@ -1,6 +1,5 @@
 package io.kindb.cli;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,6 +16,7 @@ import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -104,7 +104,8 @@ final class BackupCommand {
         names = "--retention",
         paramLabel = "DURATION",
         converter = Arguments.DurationConverter.class,
-        description = "How far back a restore can go. Default: that of the backup at the URL, or 7d for a new one.")
+        description =
+            "How far back a restore can go. Default: that of the backup at the URL, or 7d for a new one.")
     @Nullable Long retentionSeconds;
 
     @Override
@@ -118,7 +119,8 @@ final class BackupCommand {
           throw new CommandException("a backup needs every node to run this release");
         }
         BackupResponse.Status status =
-            sendCommand(client, new BackupRequest.Start(url, selectRetention(client, clusterVersion)));
+            sendCommand(
+                client, new BackupRequest.Start(url, selectRetention(client, clusterVersion)));
         for (long progressNanos = System.nanoTime(); !status.isRangeOpen(); ) {
           if (!status.isRunning()) {
             throw new CommandException("the backup was stopped before it was restorable");
@@ -135,7 +137,9 @@ final class BackupCommand {
       }
     }
 
-    /** A coordinator of release 0.4.0 would store {@code STORED_RETENTION} as a retention of 0 s. */
+    /**
+     * A coordinator of release 0.4.0 would store {@code STORED_RETENTION} as a retention of 0 s.
+     */
     private long selectRetention(AdminClient client, int clusterVersion)
         throws InterruptedException {
       if (retentionSeconds != null) {

@@ -120,6 +120,25 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void stopFailsWithoutTheLatestWritesUnlessItIsForced() throws Exception {
+    Path archive = directory.resolve("archive");
+    Path moved = directory.resolve("moved");
+    String url = "file://" + archive;
+    assertCommand(0, "is running", listStartArguments("source", source, 1, "--partitions", 4));
+    Object host = source.getAddress(0);
+    assertCommand(0, "90d", "backup", "start", "--host", host, "--to", url, "--retention", "90d");
+    Files.move(archive, moved);
+    loadRows();
+
+    assertCommand(1, "the backup continues", "backup", "stop", "--host", host);
+    assertCommand(0, "without the latest writes", "backup", "stop", "--host", host, "--force");
+
+    assertThat(archive).doesNotExist();
+    Files.move(moved, archive);
+    assertCommand(0, "90d", "backup", "start", "--host", host, "--to", url);
+  }
+
+  @Test
   void s3RestoresTheLatestState() throws Exception {
     int port = TestPorts.findFreePorts();
     String endpoint = "http://127.0.0.1:" + port;

@@ -1,24 +1,22 @@
 package io.kindb.backup.archive;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnknownFormatException;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the backup at one URL, which {@link ArchiveWriter} changes. Thread-safe. The methods block, and throw {@link BackupException}.
+ * Reads the backup at one URL, which {@link ArchiveWriter} changes. Thread-safe. The methods block,
+ * and throw {@link BackupException}.
  *
  * <pre>
  * index/TIMESTAMP-CLUSTER   the latest one counts
@@ -41,11 +39,9 @@ public final class Archive {
   private static final int MAX_INDEX_READ_COUNT = 5;
 
   static final Codec<ArchiveIndex> INDEX_CODEC = RecordCodec.create(ArchiveIndex.class);
-  static final Codec<BaseManifest> BASE_MANIFEST_CODEC =
-      RecordCodec.create(BaseManifest.class);
+  static final Codec<BaseManifest> BASE_MANIFEST_CODEC = RecordCodec.create(BaseManifest.class);
   static final Codec<BaseChunk> BASE_CHUNK_CODEC = RecordCodec.create(BaseChunk.class);
-  static final Codec<LogManifest> LOG_MANIFEST_CODEC =
-      RecordCodec.create(LogManifest.class);
+  static final Codec<LogManifest> LOG_MANIFEST_CODEC = RecordCodec.create(LogManifest.class);
   static final Codec<LogChunk> LOG_CHUNK_CODEC = RecordCodec.create(LogChunk.class);
 
   private final ObjectStore.Factory stores;

@@ -1,15 +1,12 @@
 package io.kindb.backup.archive;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.time.Duration;
 import io.kindb.runtime.Since;
-import java.time.Instant;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup contains. No other object is part of it until an index leads to it.

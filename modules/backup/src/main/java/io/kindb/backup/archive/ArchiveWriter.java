@@ -1,10 +1,10 @@
 package io.kindb.backup.archive;
 
-import java.util.function.LongSupplier;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Unit;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,9 +14,9 @@ import java.util.regex.Pattern;
  * BackupException}.
  *
  * <p>Invariant: {@code ownerCheck} precedes each write and each deletion, and throws unless the
- * destination has the index that the writer expects, whose timestamp it returns. And no object is ever replaced by one with
- * other entries. So a deposed coordinator, or a repeated task, can only add objects to which no
- * index leads.
+ * destination has the index that the writer expects, whose timestamp it returns. And no object is
+ * ever replaced by one with other entries. So a deposed coordinator, or a repeated task, can only
+ * add objects to which no index leads.
  */
 public record ArchiveWriter(Archive archive, LongSupplier ownerCheck) {
   /** A {@link BaseChunk} in its stored form. */
@@ -59,7 +59,9 @@ public record ArchiveWriter(Archive archive, LongSupplier ownerCheck) {
       }
       throw new BackupException("the destination has changed while index %s was written", newName);
     }
-    names.subList(0, names.indexOf(newName)).forEach(name -> deleteTree(Archive.INDEX_DIRECTORY, name));
+    names
+        .subList(0, names.indexOf(newName))
+        .forEach(name -> deleteTree(Archive.INDEX_DIRECTORY, name));
     return Unit.VALUE;
   }
 
@@ -141,7 +143,8 @@ public record ArchiveWriter(Archive archive, LongSupplier ownerCheck) {
     archive
         .getStore()
         .putObject(
-            name, ObjectFormat.sealContent(name, archive.encodeContent(Archive.INDEX_CODEC, index)));
+            name,
+            ObjectFormat.sealContent(name, archive.encodeContent(Archive.INDEX_CODEC, index)));
     return pair;
   }
 

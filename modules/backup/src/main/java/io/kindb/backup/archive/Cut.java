@@ -1,8 +1,8 @@
 package io.kindb.backup.archive;
 
-import io.kindb.runtime.Since;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Since;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

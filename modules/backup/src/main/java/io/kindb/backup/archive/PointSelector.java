@@ -61,7 +61,8 @@ public record PointSelector(Archive archive, ArchiveIndex index) {
       if (!cut.hasSynchronizedClocks()) {
         throw createClockError(
             time,
-            "when the nodes' clocks were %d ms apart".formatted(cut.computeClockOffset().toMillis()),
+            "when the nodes' clocks were %d ms apart"
+                .formatted(cut.computeClockOffset().toMillis()),
             intervals);
       }
     }

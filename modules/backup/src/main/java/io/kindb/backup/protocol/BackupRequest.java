@@ -1,9 +1,9 @@
 package io.kindb.backup.protocol;
 
-import io.kindb.runtime.Since;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.LogInterval;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;

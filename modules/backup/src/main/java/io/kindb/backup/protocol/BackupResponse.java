@@ -1,8 +1,8 @@
 package io.kindb.backup.protocol;
 
-import io.kindb.runtime.Since;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.archive.RestorableRange;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,8 @@ public sealed interface BackupResponse {
       @Since(6) boolean isStopping,
       @Since(6) long retentionSeconds)
       implements BackupResponse {
-    public static final Status NONE = new Status(null, false, List.of(), false, null, false, false, 0);
+    public static final Status NONE =
+        new Status(null, false, List.of(), false, null, false, false, 0);
   }
 
   @Tag(5)

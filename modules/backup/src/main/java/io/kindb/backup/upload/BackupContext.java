@@ -1,14 +1,10 @@
 package io.kindb.backup.upload;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.backup.archive.BackupException;
-import io.kindb.backup.archive.ArchiveWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.ArchiveWriter;
+import io.kindb.backup.archive.BackupException;
 import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.ObjectStore;
 import io.kindb.backup.protocol.BackupRequest;
@@ -21,6 +17,7 @@ import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
@@ -29,12 +26,15 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.codec.RecordCodec;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -196,10 +196,7 @@ final class BackupContext {
 
   /** Waits for the expected index. The other nodes' tasks know only the cluster's id. */
   Promise<Unit> awaitOwnership(long chainId, String activity) {
-    return retryInChain(
-        chainId,
-        activity,
-        _ -> accessArchive(ArchiveWriter::checkOwner));
+    return retryInChain(chainId, activity, _ -> accessArchive(ArchiveWriter::checkOwner));
   }
 
   /** Repeats {@code write}. Fails if it finds objects missing, which must be uploaded again. */
@@ -273,7 +270,8 @@ final class BackupContext {
                 return Promise.failed(failure);
               }
               if (leadership.isActive()
- && getPhase() != BackupState.Phase.STOPPED && !(failure instanceof ChainEndedException)) {
+                  && getPhase() != BackupState.Phase.STOPPED
+                  && !(failure instanceof ChainEndedException)) {
                 recordProblem(activity, activity + " failed: " + failure.getMessage());
               }
               return leadership.sleep(RETRY_DELAY_MILLIS).map(_ -> Optional.empty());

@@ -1,12 +1,10 @@
 package io.kindb.backup.upload;
 
-import java.time.Instant;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.backup.archive.ArchiveWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.Archive;
 import io.kindb.backup.archive.ArchiveIndex;
+import io.kindb.backup.archive.ArchiveWriter;
 import io.kindb.backup.archive.BackupException;
 import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.ObjectStore;
@@ -16,10 +14,12 @@ import io.kindb.control.metadata.LogHoldUpdate;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

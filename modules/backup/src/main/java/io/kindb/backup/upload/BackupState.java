@@ -1,17 +1,17 @@
 package io.kindb.backup.upload;
 
-import java.util.Comparator;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.RestorableRange;
 import io.kindb.runtime.Tag;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster's backup, as its metadata group stores it. Phases go from RUNNING to STOPPING, and
- * then to STOPPED or back.
+ * A cluster's backup, as its metadata group stores it. Phases go from RUNNING to STOPPING, and then
+ * to STOPPED or back.
  *
  * @param index is copied to the destination after it has been replicated
  * @param publishedRanges those of the last index that is known to have reached the destination

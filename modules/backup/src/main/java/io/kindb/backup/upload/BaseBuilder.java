@@ -1,6 +1,5 @@
 package io.kindb.backup.upload;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.ArchiveIndex;
@@ -18,6 +17,7 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -45,8 +45,7 @@ record BaseBuilder(BackupContext context) {
    */
   boolean isBaseDue() {
     BackupState.Chain chain = context.findChain();
-    if (chain == null
-        || chain.endOffset() == BackupState.Chain.UNKNOWN_OFFSET) {
+    if (chain == null || chain.endOffset() == BackupState.Chain.UNKNOWN_OFFSET) {
       return false;
     }
     List<ArchiveIndex.Base> bases = context.getState().index().bases();

@@ -48,7 +48,9 @@ final class ExpectedIndex {
     publishedTimestamp = timestamp;
   }
 
-  /** Blocks, and returns the timestamp of the latest index. Throws unless that is an expected one. */
+  /**
+   * Blocks, and returns the timestamp of the latest index. Throws unless that is an expected one.
+   */
   long checkIndex(Archive archive) {
     long minTimestamp = publishedTimestamp;
     long timestamp = archive.checkOwner(initialState.index().clusterId());

@@ -1,8 +1,5 @@
 package io.kindb.backup.upload;
 
-import java.time.Duration;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.replication.Replica;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.DataObject;
@@ -14,11 +11,13 @@ import io.kindb.control.image.Member;
 import io.kindb.control.metadata.LogHoldUpdate;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.replication.Replica;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -186,7 +185,9 @@ record LogArchiver(BackupContext context) {
                             .filter(writer.archive()::isBaseComplete)
                             .findFirst()
                             .orElse(0L)))
-        .map(baseId -> context.getState().retentionSeconds() == state.retentionSeconds() ? baseId : 0);
+        .map(
+            baseId ->
+                context.getState().retentionSeconds() == state.retentionSeconds() ? baseId : 0);
   }
 
   private Promise<BackupState> saveInterval(

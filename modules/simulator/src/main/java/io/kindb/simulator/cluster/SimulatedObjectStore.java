@@ -1,11 +1,11 @@
 package io.kindb.simulator.cluster;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.kindb.backup.archive.BackupException;
 import io.kindb.backup.archive.ObjectStore;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;

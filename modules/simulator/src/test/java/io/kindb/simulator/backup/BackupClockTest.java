@@ -22,8 +22,19 @@ class BackupClockTest {
   /** On one node, a step that is shorter than the wrong period cannot be told from a right time. */
   @ParameterizedTest
   @CsvSource({
-    "1, 3600", "1, -3600", "1, 30", "1, -30", "1, 700000", "1, -700000",
-    "3, 3600", "3, -3600", "3, 30", "3, -30", "3, 4", "3, -4", "3, 700000"
+    "1, 3600",
+    "1, -3600",
+    "1, 30",
+    "1, -30",
+    "1, 700000",
+    "1, -700000",
+    "3, 3600",
+    "3, -3600",
+    "3, 30",
+    "3, -30",
+    "3, 4",
+    "3, -4",
+    "3, 700000"
   })
   void eachTimeRestoresItsRowsOrIsRefused(int nodeCount, long stepSeconds) {
     BackupFixture backup = BackupFixture.start(nodeCount);

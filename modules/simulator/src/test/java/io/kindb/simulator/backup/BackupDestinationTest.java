@@ -180,7 +180,8 @@ class BackupDestinationTest {
     backup.startBackup(DAY_SECONDS);
     backup.store.setFailureSource(() -> true);
     IntStream.range(0, 4).forEach(_ -> backup.insertRow());
-    IntStream.range(0, 3).forEach(index -> backup.cluster.getMachine(index).setDiskCapacityBytes(1));
+    IntStream.range(0, 3)
+        .forEach(index -> backup.cluster.getMachine(index).setDiskCapacityBytes(1));
     backup.simulation.runFor(CATCH_UP_MILLIS);
     IntStream.range(0, 3)
         .forEach(index -> backup.cluster.getMachine(index).setDiskCapacityBytes(1L << 40));
