@@ -40,8 +40,10 @@ final class ExpectedIndex {
    * clock contributes, so two indexes of one copy always pass one of the other.
    */
   long drawTimestamp(RandomGenerator random) {
-    pendingTimestamp += MIN_TIMESTAMP_INCREMENT + random.nextLong(MIN_TIMESTAMP_INCREMENT);
-    return pendingTimestamp;
+    long timestamp =
+        pendingTimestamp + MIN_TIMESTAMP_INCREMENT + random.nextLong(MIN_TIMESTAMP_INCREMENT);
+    pendingTimestamp = timestamp;
+    return timestamp;
   }
 
   void recordPublication(long timestamp) {
