@@ -68,7 +68,7 @@ class BackupClockTest {
 
   @ParameterizedTest
   @CsvSource({"1, 1", "1, -1", "3, 1", "3, -1"})
-  void stepOfAllClocksExpiresNothingEarlyAndStopsNoBase(int nodeCount, int yearCount) {
+  void stepOfAllClocksExpiresNothingEarlyAndStopsNoBase(int nodeCount, long yearCount) {
     BackupFixture backup = BackupFixture.start(nodeCount);
     backup.startBackup(120);
     long firstBaseId = backup.archive.readIndex().listBaseIds().getFirst();
