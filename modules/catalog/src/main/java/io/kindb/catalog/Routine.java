@@ -120,11 +120,20 @@ public record Routine(
   }
 
   public Routine withNames(String newName, String newReturnTableName) {
+    return withSignature(newName, parameters, newReturnTableName);
+  }
+
+  public Routine withParameters(List<Parameter> newParameters) {
+    return withSignature(name, newParameters, returnTableName);
+  }
+
+  private Routine withSignature(
+      String newName, List<Parameter> newParameters, String newReturnTableName) {
     return new Routine(
         id,
         namespace,
         newName,
-        parameters,
+        newParameters,
         returnTypeOid,
         newReturnTableName,
         returnsSet,

@@ -5,6 +5,7 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -32,6 +33,31 @@ public final class QueryFormatter {
 
   public static String formatQuery(Query query, Substitutions substitutions) {
     return new QueryFormatter(substitutions).formatClauses(query);
+  }
+
+  /** Returns all expression nodes of a stored {@code query}, with those of its subqueries. */
+  public static List<Expression> listExpressions(Query query) {
+    var nodes = new ArrayList<Expression>();
+    formatQuery(
+        query,
+        new Substitutions() {
+          @Override
+          public Expression mapExpression(Expression node) {
+            nodes.add(node);
+            return node;
+          }
+
+          @Override
+          public List<SelectItem> mapSelectItem(SelectItem item) {
+            return List.of(item);
+          }
+
+          @Override
+          public FromItem mapFromItem(FromItem item) {
+            return item;
+          }
+        });
+    return nodes;
   }
 
   private String formatSubquery(Query query) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
@@ -96,26 +95,6 @@ public record RoutineText(
     return formatOutline(condition)
         .replaceAll("[()] |\\. \\* ", "")
         .matches("old is distinct from new |new is distinct from old ");
-  }
-
-  /**
-   * Returns {@code condition} with the result of {@code renamer} for each column of OLD and NEW.
-   */
-  public static String renameColumns(String condition, UnaryOperator<String> renamer) {
-    List<SqlToken> tokens = ClauseReader.scanTokens(condition);
-    var renamed = new StringBuilder(condition);
-    for (int index = tokens.size() - 1; index >= 2; index--) {
-      SqlToken token = tokens.get(index);
-      if (tokens.get(index - 1).getType() == SQLParser.DOT
-          && tokens.get(index - 2).getText().matches("old|new")
-          && token.getType() != SQLParser.MULTIPLY) {
-        renamed.replace(
-            token.getStartIndex(),
-            token.getStopIndex() + 1,
-            Identifiers.quoteIdentifier(renamer.apply(token.getText())));
-      }
-    }
-    return renamed.toString();
   }
 
   /** Returns the tokens, each followed by a space. Strings and unusual names become {@code ? ?}. */

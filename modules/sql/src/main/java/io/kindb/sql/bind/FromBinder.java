@@ -39,6 +39,8 @@ final class FromBinder {
   /** Some items of the clause, with the names that they provide. */
   record Items(JoinTree tree, Scope scope) {}
 
+  static final String ORDINALITY_NAME = "ordinality";
+
   private final Environment environment;
   private final BindContext context;
   private final Query.@Nullable RowLock lock;
@@ -225,7 +227,7 @@ final class FromBinder {
     TableFunctionColumns result = TableFunctionColumns.bindColumns(binder, function.call(), name);
     var outputs = new ArrayList<>(result.columns());
     if (function.withOrdinality()) {
-      outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
+      outputs.add(OutputColumn.of(ORDINALITY_NAME, calls.addOrdinality()));
     }
     BoundQuery plan =
         BoundQuery.project(calls.planSetCalls(ValuesNode.ONE_EMPTY_ROW, 0, List.of()), outputs)

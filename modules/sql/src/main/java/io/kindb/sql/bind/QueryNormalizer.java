@@ -181,9 +181,7 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
           new FromItem.TableFunction(
               function.call(),
               function.withOrdinality(),
-              new FromItem.Alias(
-                  getAlias(item),
-                  getRelation(item).columns().stream().map(OutputColumn::name).toList()));
+              new FromItem.Alias(getAlias(item), listAliasColumns(item)));
       case FromItem.Relation relation -> mapRelation(relation);
     };
   }
@@ -208,22 +206,50 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
       return new Expression.ColumnReference(null, name);
     }
     int relationId = findRelationId(item);
-    if (relationId != 0) {
+    if (relationId != 0 && use.column().columnNumber() > 0) {
       int columnId = use.column().columnNumber() - 1;
       columnIdsByRelationId.computeIfAbsent(relationId, _ -> new TreeSet<>()).add(columnId);
-      if (!listAliasColumns((FromItem.Relation) item).contains(name)) {
+      if (!listAliasColumns(item).contains(name)) {
         name = getRenamedRelation(relationId).getColumnName(columnId);
       }
     }
     return new Expression.ColumnReference(QualifiedName.of(getAlias(item)), name);
   }
 
-  private static List<String> listAliasColumns(FromItem.Relation item) {
-    return item.alias() == null ? List.of() : item.alias().columnNames();
+  /**
+   * Names the columns of a function, except for the last ones that have the names of their table's
+   * columns, and so can follow its changes.
+   */
+  private List<String> listAliasColumns(FromItem item) {
+    if (item instanceof FromItem.Relation relation) {
+      return relation.alias() == null ? List.of() : relation.alias().columnNames();
+    }
+    List<OutputColumn> columns = getRelation(item).columns();
+    int count = columns.size();
+    while (findRelationId(item) != 0 && count > 0 && hasOwnName(columns.get(count - 1))) {
+      count--;
+    }
+    return columns.subList(0, count).stream().map(OutputColumn::name).toList();
   }
 
-  /** Returns 0 unless {@code item} is a user's table or view. */
+  private boolean hasOwnName(OutputColumn column) {
+    return column
+        .name()
+        .equals(
+            column.columnNumber() == 0
+                ? FromBinder.ORDINALITY_NAME
+                : CatalogRelation.getTableOrView(context.getCatalog(), column.tableId())
+                    .getColumnName(column.columnNumber() - 1));
+  }
+
+  /** Returns 0 unless {@code item} is a user's table or view, or a function of a table's rows. */
   private int findRelationId(FromItem item) {
+    if (item instanceof FromItem.TableFunction) {
+      return getRelation(item).columns().stream()
+          .mapToInt(OutputColumn::tableId)
+          .findFirst()
+          .orElse(0);
+    }
     String schemaName = getRelation(item).origin().schemaName();
     if (schemaName == null || !(item instanceof FromItem.Relation relation)) {
       return 0;

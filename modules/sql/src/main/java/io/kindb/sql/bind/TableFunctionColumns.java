@@ -1,11 +1,16 @@
 package io.kindb.sql.bind;
 
 import io.kindb.catalog.Routine;
+import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression.FunctionCall;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns that a function call in FROM provides.
@@ -37,25 +42,51 @@ record TableFunctionColumns(List<OutputColumn> columns, boolean isScalar) {
           /* isScalar= */ false);
     }
     BoundExpression value = binder.bindExpression(call);
+    Routine routine = findBoundRoutine(binder.getContext(), call);
     if (!value.type().isRow()) {
-      String name = getResultName(binder.getContext(), call.name().name());
+      String name = getResultName(call, routine);
       return new TableFunctionColumns(
           List.of(OutputColumn.of(name.isEmpty() ? relationName : name, value)),
           /* isScalar= */ true);
     }
-    return new TableFunctionColumns(VariableBinder.listFields(value), /* isScalar= */ false);
+    List<OutputColumn> fields = VariableBinder.listFields(value);
+    return new TableFunctionColumns(
+        routine == null || routine.returnTableName().isEmpty()
+            ? fields
+            : addOrigins(binder.getContext(), routine, fields),
+        /* isScalar= */ false);
   }
 
-  /** Returns the name of the only output parameter of the call that was bound last, or "". */
-  private static String getResultName(BindContext context, String functionName) {
+  /** Returns the stored function of {@code call}, which was bound last, or null for a built-in. */
+  private static @Nullable Routine findBoundRoutine(BindContext context, FunctionCall call) {
     // A call's slot follows those of its arguments, and no stored function has a built-in's name.
     List<Slot> slots = context.getSlots().listSlots();
-    if (!slots.isEmpty()
-        && slots.getLast() instanceof RoutineCall call
-        && call.routine().name().equals(functionName)) {
-      List<Routine.Parameter> outputs = call.routine().listOutputs();
-      return outputs.isEmpty() ? "" : outputs.getFirst().name();
+    return !slots.isEmpty()
+            && slots.getLast() instanceof RoutineCall slot
+            && slot.routine().name().equals(call.name().name())
+        ? slot.routine()
+        : null;
+  }
+
+  /** Returns the name of the function's only output parameter, or "". */
+  private static String getResultName(FunctionCall call, @Nullable Routine routine) {
+    if (routine == null) {
+      return FUNCTIONS_WITH_VALUE_COLUMN.contains(call.name().name()) ? "value" : "";
     }
-    return FUNCTIONS_WITH_VALUE_COLUMN.contains(functionName) ? "value" : "";
+    return routine.listOutputs().isEmpty() ? "" : routine.listOutputs().getFirst().name();
+  }
+
+  /** Marks the {@code fields} as columns of the function's table, on which a view then depends. */
+  private static List<OutputColumn> addOrigins(
+      BindContext context, Routine routine, List<OutputColumn> fields) {
+    Table table =
+        RoutineTypes.resolveTable(
+            context.getCatalog(),
+            context.getNameScope(),
+            new QualifiedName(routine.namespace().schemaName(), routine.returnTableName()));
+    List<OutputColumn> columns = OutputColumn.listColumns(table, 0);
+    return IntStream.range(0, fields.size())
+        .mapToObj(index -> columns.get(index).withValue(fields.get(index).value()))
+        .toList();
   }
 }

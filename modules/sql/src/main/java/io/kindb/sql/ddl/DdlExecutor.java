@@ -256,7 +256,7 @@ public final class DdlExecutor {
           draft.addNotice(new SqlException(SqlState.SUCCESSFUL_COMPLETION, skipped.notice()));
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
       case DdlCommand.OfRoutine(RoutineCommand routine) ->
-          new FunctionCommands(draft, functions, context).applyCommand(routine, roles);
+          new FunctionCommands(draft, expressions, context).applyCommand(routine, roles);
       case TypeCommand type -> new EnumCommands(draft, expressions).applyCommand(type, roles);
       case DdlCommand.DomainCommand domain ->
           new DomainCommands(draft, expressions, roles).applyCommand(domain);

@@ -142,7 +142,7 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
     return expression;
   }
 
-  private static Column createValueColumn(Domain domain) {
+  static Column createValueColumn(Domain domain) {
     return Column.createPlain(0, Domain.VALUE_NAME, domain.baseType());
   }
 
@@ -162,12 +162,12 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
 
   /** With {@code isStricter}, a rewrite assigns each stored value again, which tests it. */
   private void replaceDomain(Domain domain, boolean isStricter) {
-    draft.putObject(domain);
+    List<TableColumn> dependents = listDependentColumns(draft, domain);
+    putDomain(draft, domain);
     var conversionsByTableId = new TreeMap<Integer, ConversionBuilder>();
-    for (TableColumn dependent : listDependentColumns(domain)) {
+    for (TableColumn dependent : dependents) {
       int tableId = dependent.table().id();
       Column column = dependent.column();
-      draft.editColumn(tableId, column.id(), builder -> builder.domain = domain);
       if (isStricter) {
         conversionsByTableId
             .computeIfAbsent(tableId, _ -> expressions.createConversionBuilder(dependent.table()))
@@ -187,11 +187,20 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
             name -> Stream.ofNullable(findDomain(name, command.ifExists())).forEach(domains::add));
     for (Domain domain : domains) {
       UserTypes.dropType(
-          draft, expressions, domain, listDependentColumns(domain), command.cascade());
+          draft, expressions, domain, listDependentColumns(draft, domain), command.cascade());
     }
   }
 
-  private List<TableColumn> listDependentColumns(Domain domain) {
+  /** Replaces the domain, and its copy in each of its columns. */
+  static void putDomain(CatalogDraft draft, Domain domain) {
+    draft.putObject(domain);
+    for (TableColumn dependent : listDependentColumns(draft, domain)) {
+      draft.editColumn(
+          dependent.table().id(), dependent.column().id(), builder -> builder.domain = domain);
+    }
+  }
+
+  private static List<TableColumn> listDependentColumns(CatalogDraft draft, Domain domain) {
     return TableColumn.streamColumns(draft.getCatalog())
         .filter(
             candidate ->

@@ -3,7 +3,6 @@ package io.kindb.sql.ddl;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Sequence;
@@ -16,7 +15,9 @@ import io.kindb.sql.ast.AlterAction.DropConstraint;
 import io.kindb.sql.ast.AlterAction.DropIdentity;
 import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.parser.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -250,7 +251,7 @@ final class DropCommands {
     draft.removeForeignKeys(condition);
   }
 
-  /** Drops the defaults and checks with a regclass constant of a relation that has been dropped. */
+  /** Drops the stored expressions with a regclass constant of a relation that has been dropped. */
   private void dropRegclassDependents() {
     var droppedByName = new HashMap<String, CatalogRelation>();
     CatalogRelation.streamRelations(initialCatalog)
@@ -262,25 +263,24 @@ final class DropCommands {
     if (droppedByName.isEmpty()) {
       return;
     }
-    for (TableColumn candidate : TableColumn.streamColumns(catalog).toList()) {
-      String text = candidate.column().defaultExpression();
-      if (text != null
-          && recordDependent(
-              "default value for " + describeColumn(candidate), text, droppedByName)) {
-        draft.editColumn(
-            candidate.table().id(),
-            candidate.column().id(),
-            column -> column.defaultExpression = null);
+    for (StoredText stored : StoredText.listTexts(draft)) {
+      if (recordDependent(stored.description(), stored.text(), droppedByName)) {
+        stored.dropText();
       }
     }
-    for (Table table : CatalogRelation.streamTables(catalog).toList()) {
-      for (CheckConstraint check : table.checks()) {
-        if (recordDependent(
-            describeConstraint(check.name(), table), check.expression(), droppedByName)) {
-          draft.editTable(table.id(), builder -> builder.checks.remove(check));
-        }
+  }
+
+  /** Drops the stored expressions with a cast to the type {@code name}, which has been dropped. */
+  void dropTypeDependents(String name) {
+    String description = "type " + Identifiers.quoteIdentifier(name);
+    for (StoredText stored : StoredText.listTexts(draft)) {
+      if (stored.containsNode(
+          node -> node instanceof Expression.Cast cast && cast.type().name().equals(name))) {
+        dependents.add(new Dependent(stored.description(), description));
+        stored.dropText();
       }
     }
+    reportDependents(description);
   }
 
   /**
@@ -359,12 +359,12 @@ final class DropCommands {
     return describeRelation(new CatalogRelation.OfSequence(sequence));
   }
 
-  private static String describeColumn(TableColumn column) {
+  static String describeColumn(TableColumn column) {
     return "column %s of table %s"
         .formatted(column.column().name(), quoteIdentifier(column.table().name()));
   }
 
-  private static String describeConstraint(String name, Table table) {
+  static String describeConstraint(String name, Table table) {
     return "constraint %s on table %s".formatted(name, quoteIdentifier(table.name()));
   }
 

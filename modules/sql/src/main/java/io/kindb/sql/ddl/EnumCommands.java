@@ -137,16 +137,29 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
   }
 
   private void replaceType(EnumType oldType, EnumType newType) {
+    List<StoredText> texts = StoredText.listTexts(draft);
+    List<String> newTexts =
+        texts.stream()
+            .map(new EnumReplacement(expressions, oldType, newType)::convertText)
+            .toList();
+    for (int index = 0; index < texts.size(); index++) {
+      texts.get(index).replaceText(newTexts.get(index));
+    }
     draft.putObject(newType);
-    var replacement = new EnumReplacement(expressions, oldType, newType);
-    listDependentColumns(oldType).stream()
-        .map(TableColumn::table)
+    List<TableColumn> dependents = listDependentColumns(oldType);
+    for (TableColumn dependent : dependents) {
+      draft.editColumn(
+          dependent.table().id(),
+          dependent.column().id(),
+          column -> column.type = column.type.withEnumType(newType));
+    }
+    dependents.stream()
+        .map(dependent -> dependent.table().id())
         .distinct()
         .forEach(
-            table ->
+            id ->
                 draft.putTable(
-                    new IndexDefinitions(draft, expressions, replacement.convertTable(table))
-                        .rebindIndexes()));
+                    new IndexDefinitions(draft, expressions, draft.getTable(id)).rebindIndexes()));
   }
 
   private void dropTypes(TypeCommand.DropTypes command) {

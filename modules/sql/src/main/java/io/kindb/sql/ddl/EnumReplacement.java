@@ -1,11 +1,7 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.CheckConstraint;
-import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
-import io.kindb.catalog.Generation;
-import io.kindb.catalog.IndexExpressions;
-import io.kindb.catalog.Table;
+import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.SqlFormatter;
@@ -14,78 +10,42 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.Supplier;
 
-/**
- * Converts a table to a new definition of an enum, including the labels and casts in its stored
- * text.
- */
+/** Converts the labels and casts in stored text to a new definition of an enum. */
 record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType newType) {
-  Table convertTable(Table table) {
-    var builder = new TableBuilder(table);
-    builder.columns.replaceAll(column -> convertGeneration(table, column));
-    builder.columns.replaceAll(this::convertColumn);
-    for (CheckConstraint check : table.checks()) {
-      builder.replaceCheck(
-          check,
-          check.name(),
-          convertText(check.expression(), expressions.createRowProbe(table)),
-          check.validated());
-    }
-    builder.indexes.replaceAll(
-        index ->
-            index.expressions() == null
-                ? index
-                : index.withExpressions(convertIndex(table, index.expressions())));
-    return builder.buildTable();
+  /** The draft must still have the old definition. */
+  String convertText(StoredText stored) {
+    Expression expression = SqlParser.parseExpression(stored.text());
+    String converted =
+        SqlFormatter.formatExpression(
+            StringLiterals.replaceLiterals(
+                expression, stored.probe().apply(expressions), this::convertLiteral),
+            this::renameType);
+    return converted.equals(SqlFormatter.formatExpression(expression)) ? stored.text() : converted;
   }
 
-  private IndexExpressions convertIndex(Table table, IndexExpressions index) {
-    StringLiterals.Probe probe = expressions.createRowProbe(table);
-    return index.mapTexts(text -> convertText(text, probe));
+  /** Inferring a literal's type binds the expression, so it is done only for a renamed label. */
+  private String convertLiteral(String literal, Supplier<SqlType> typeSupplier) {
+    SqlType source = SqlType.ofEnum(oldType);
+    SqlType target = SqlType.ofEnum(newType);
+    String label = convertValue(literal, source, target);
+    String array = convertValue(literal, source.getArrayType(), target.getArrayType());
+    if (label.equals(literal) && array.equals(literal)) {
+      return literal;
+    }
+    SqlType type = typeSupplier.get();
+    return !oldType.equals(type.findEnumType()) ? literal : type.isArray() ? array : label;
   }
 
-  private Column convertGeneration(Table table, Column column) {
-    Generation generation = column.generation();
-    if (generation == null) {
-      return column;
+  /** Returns {@code text} itself if it is no value of {@code source}. */
+  private static String convertValue(String text, SqlType source, SqlType target) {
+    try {
+      return TypeCodec.of(target)
+          .formatText(TypeCodec.of(source).parseText(text, ZoneOffset.UTC), ZoneOffset.UTC);
+    } catch (SqlException _) {
+      return text;
     }
-    String text =
-        convertText(
-            generation.expression(),
-            GeneratedColumns.createProbe(table, column, expressions.getFunctions()));
-    return column.withGenerationAndDomain(new Generation(text, generation.inputs()), null);
-  }
-
-  private Column convertColumn(Column column) {
-    if (!column.isVisible() || !column.type().usesEnum(oldType.id())) {
-      return column;
-    }
-    var builder = new ColumnBuilder(column);
-    builder.type = column.type().withEnumType(newType);
-    if (column.defaultExpression() != null) {
-      builder.defaultExpression =
-          convertText(column.defaultExpression(), expressions.createDefaultProbe(column));
-    }
-    return builder.buildColumn();
-  }
-
-  private String convertText(String text, StringLiterals.Probe probe) {
-    Expression relabeled =
-        StringLiterals.replaceLiterals(
-            SqlParser.parseExpression(text),
-            probe,
-            (literal, typeSupplier) -> {
-              SqlType type = typeSupplier.get();
-              if (!oldType.equals(type.findEnumType())) {
-                return literal;
-              }
-              SqlType target =
-                  type.isArray() ? SqlType.ofEnum(newType).getArrayType() : SqlType.ofEnum(newType);
-              return TypeCodec.of(target)
-                  .formatText(
-                      TypeCodec.of(type).parseText(literal, ZoneOffset.UTC), ZoneOffset.UTC);
-            });
-    return SqlFormatter.formatExpression(relabeled, this::renameType);
   }
 
   private Expression renameType(Expression node) {

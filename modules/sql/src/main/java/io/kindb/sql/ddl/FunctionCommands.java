@@ -13,14 +13,9 @@ import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
 import io.kindb.sql.ast.RoutineCommand.CreateFunction;
 import io.kindb.sql.ast.TypeName;
-import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.EvaluationContext;
-import io.kindb.sql.expression.ExpressionBinder;
-import io.kindb.sql.expression.FunctionRegistry;
-import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.parser.ProcedureParser;
 import io.kindb.sql.parser.RoutineText;
-import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -33,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  * Binds CREATE, ALTER and DROP FUNCTION. {@link RoutineDependents} then adapts what depends on
  * them.
  */
-record FunctionCommands(CatalogDraft draft, FunctionRegistry functions, EvaluationContext context) {
+record FunctionCommands(
+    CatalogDraft draft, StoredExpressions expressions, EvaluationContext context) {
   private static final int MAX_PARAMETER_COUNT = 100;
 
   void applyCommand(RoutineCommand command, RoleCommands roles) {
-    var triggers = new TriggerCommands(draft, functions, createResolver());
+    var triggers = new TriggerCommands(draft, expressions, createResolver());
     switch (command) {
       case CreateFunction create -> createFunction(create);
       case RoutineCommand.DropFunctions drop ->
@@ -66,7 +62,7 @@ record FunctionCommands(CatalogDraft draft, FunctionRegistry functions, Evaluati
   }
 
   private RoutineResolver createResolver() {
-    return new RoutineResolver(functions, draft::getCatalog, draft.getScope());
+    return new RoutineResolver(expressions.getFunctions(), draft::getCatalog, draft.getScope());
   }
 
   private void createFunction(CreateFunction create) {
@@ -144,12 +140,17 @@ record FunctionCommands(CatalogDraft draft, FunctionRegistry functions, Evaluati
           || parameter.type().name().matches("record|void|trigger")) {
         throw SqlException.createUnsupported("a parameter of the type " + parameter.type().name());
       }
+      int typeOid = RoutineTypes.resolveType(parameter.type(), draft::getCatalog).type().getOid();
+      String defaultText = parameter.defaultExpression();
       var next =
           new Routine.Parameter(
               Routine.Mode.valueOf(parameter.mode().toUpperCase(Locale.ROOT)),
               parameter.name(),
-              RoutineTypes.resolveType(parameter.type(), draft::getCatalog).type().getOid(),
-              parameter.defaultExpression());
+              typeOid,
+              defaultText == null
+                  ? null
+                  : expressions.resolveConstants(
+                      defaultText, expressions.createParameterProbe(typeOid)));
       checkParameter(next, bound);
       bound.add(next);
     }
@@ -166,16 +167,8 @@ record FunctionCommands(CatalogDraft draft, FunctionRegistry functions, Evaluati
       throw createDefinitionError(
           "parameter name \"%s\" used more than once".formatted(parameter.name()));
     }
-    if (parameter.defaultExpression() != null) {
-      BindingScope scope = BindingScope.EMPTY.withEnumTypes(draft::getEnumTypes);
-      var binder = new ExpressionBinder(functions, ParameterTypes.createEmpty(), scope);
-      binder
-          .getCoercer()
-          .coerceArgument(
-              binder.bind(SqlParser.parseExpression(parameter.defaultExpression())),
-              RoutineTypes.getType(parameter.typeOid(), draft::getCatalog),
-              "DEFAULT");
-    } else if (parameter.isInput()
+    if (parameter.defaultExpression() == null
+        && parameter.isInput()
         && earlier.stream().anyMatch(other -> other.defaultExpression() != null)) {
       throw createDefinitionError(
           "input parameters after one with a default value must also have defaults");

@@ -1,7 +1,5 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.CheckConstraint;
-import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.FunctionCall;
@@ -19,7 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the constants {@code 'name'::regclass} in column defaults and checks, apart from {@link
+ * Rewrites the constants {@code 'name'::regclass} in stored expressions, apart from {@link
  * SequenceReferences}. One whose relation did not exist has no schema, and is resolved on the
  * search path of each INSERT.
  */
@@ -51,34 +49,13 @@ public final class RegclassConstants {
         });
   }
 
-  /** Rewrites the defaults and checks that name {@code relation} with its schema. */
+  /** Rewrites the stored expressions that name {@code relation} with its schema. */
   static void renameRelation(CatalogDraft draft, CatalogRelation relation, String newName) {
     String oldName = createLiteral(relation, relation.getName()).text();
     Function<String, @Nullable Expression> mapping =
         name -> name.equals(oldName) ? createLiteral(relation, newName) : null;
-    for (Table table : CatalogRelation.streamTables(draft.getCatalog()).toList()) {
-      for (CheckConstraint check : table.checks()) {
-        String newText = replaceNames(check.expression(), mapping);
-        if (!newText.equals(check.expression())) {
-          draft.editTable(
-              table.id(),
-              builder -> builder.replaceCheck(check, check.name(), newText, check.validated()));
-        }
-      }
-    }
-    for (TableColumn candidate : TableColumn.streamColumns(draft.getCatalog()).toList()) {
-      String text = candidate.column().defaultExpression();
-      if (text == null) {
-        continue;
-      }
-      String newText = replaceNames(text, mapping);
-      if (!newText.equals(text)) {
-        draft.editColumn(
-            candidate.table().id(),
-            candidate.column().id(),
-            column -> column.defaultExpression = newText);
-      }
-    }
+    StoredText.listTexts(draft)
+        .forEach(stored -> stored.replaceText(replaceNames(stored.text(), mapping)));
   }
 
   /**
@@ -99,7 +76,7 @@ public final class RegclassConstants {
     return createLiteral(relation, relation.getName()).text();
   }
 
-  /** Returns the texts of the constants in the default or check {@code text}. */
+  /** Returns the texts of the constants in the stored {@code text}. */
   static Set<String> listNames(String text) {
     var names = new LinkedHashSet<String>();
     replaceNames(

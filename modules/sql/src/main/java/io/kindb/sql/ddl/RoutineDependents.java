@@ -10,9 +10,9 @@ import io.kindb.catalog.Trigger;
 import io.kindb.catalog.View;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
-import io.kindb.sql.parser.RoutineText;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,11 +115,13 @@ final class RoutineDependents {
         routine == null
             && catalog
                 .streamObjects(Routine.class)
-                .noneMatch(other -> other.name().equals(old.name()));
-    Predicate<@Nullable String> callsRoutine =
-        text -> {
-          boolean calls =
-              text != null && RoutineText.scanText(text).calledNames().contains(old.name());
+                .noneMatch(
+                    other ->
+                        other.name().equals(old.name())
+                            && other.namespace().equals(old.namespace()));
+    Predicate<Expression> callsRoutine =
+        node -> {
+          boolean calls = RoutineResolver.isStoredCall(node, old);
           if (calls && !isCertain) {
             throw SqlException.createUnsupported(
                 "renaming or overloading the function %s, or dropping one of several, while a default or a view names it"
@@ -127,19 +129,16 @@ final class RoutineDependents {
           }
           return calls;
         };
-    for (Table table : catalog.tables()) {
-      for (Column column : table.columns()) {
-        if (callsRoutine.test(column.defaultExpression())) {
-          reportDependent(
-              "default value for column %s of table %s".formatted(column.name(), table.name()));
-          draft.editColumn(table.id(), column.id(), builder -> builder.defaultExpression = null);
-        }
+    for (StoredText stored : StoredText.listTexts(draft)) {
+      if (stored.containsNode(callsRoutine)) {
+        reportDependent(stored.description());
+        stored.dropText();
       }
     }
     List<QualifiedName> viewNames =
         catalog
             .streamObjects(View.class)
-            .filter(view -> callsRoutine.test(view.definition()))
+            .filter(view -> ViewCommands.containsNode(view, callsRoutine))
             .map(view -> CatalogRelation.qualifyName(view.namespace(), view.name()))
             .toList();
     if (!viewNames.isEmpty()) {
@@ -171,7 +170,7 @@ final class RoutineDependents {
       String condition =
           trigger.condition() == null
               ? null
-              : RoutineText.renameColumns(
+              : TriggerConditions.renameColumns(
                   trigger.condition(),
                   name -> {
                     usedIds.add(ColumnCommands.resolveColumn(old, name).id());

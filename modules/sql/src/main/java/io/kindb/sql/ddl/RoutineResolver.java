@@ -51,6 +51,15 @@ public record RoutineResolver(
         || ModifiedType.isTypeName(name);
   }
 
+  /**
+   * Returns whether {@code node} of a stored text calls {@code routine} or one of its overloads.
+   */
+  static boolean isStoredCall(Expression node, Routine routine) {
+    return node instanceof Expression.FunctionCall call
+        && call.name().name().equals(routine.name())
+        && routine.namespace().schemaName().equals(call.name().schema());
+  }
+
   /** Returns the functions that {@code name} can mean, in the order of the search path. */
   public List<Routine> listCandidates(QualifiedName name) {
     return isBuiltIn(name.name())

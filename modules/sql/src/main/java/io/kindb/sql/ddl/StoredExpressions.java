@@ -100,6 +100,36 @@ public final class StoredExpressions {
     return (variant, parameters) -> bindDefault(column, variant, parameters);
   }
 
+  StringLiterals.Probe createParameterProbe(int typeOid) {
+    return (variant, parameters) -> {
+      var binder =
+          new ExpressionBinder(
+              functions, parameters, BindingScope.EMPTY.withEnumTypes(draft::getEnumTypes));
+      binder
+          .getCoercer()
+          .coerceArgument(
+              binder.bind(variant), RoutineTypes.getType(typeOid, draft::getCatalog), "DEFAULT");
+    };
+  }
+
+  /**
+   * Validates {@code text} with {@code probe}, and returns it with constants whose meaning depends
+   * on no session. A text that has only such constants stays as it was written.
+   */
+  String resolveConstants(String text, StringLiterals.Probe probe) {
+    Expression expression = SqlParser.parseExpression(text);
+    refuseStoredCalls(draft, expression, "a trigger's WHEN or a parameter's default");
+    probe.bindVariant(expression, ParameterTypes.createEmpty());
+    String resolved =
+        formatText(
+            StringLiterals.convertToUtc(
+                RegclassConstants.qualifyNames(draft, context.getDatabaseName(), expression),
+                context.getTimeZone(),
+                probe),
+            UnaryOperator.identity());
+    return resolved.equals(SqlFormatter.formatExpression(expression)) ? text : resolved;
+  }
+
   /** Returns the text of {@code condition} with the casts that it has under {@code table}. */
   String formatCheckWithCasts(Table table, Expression condition) {
     return ImplicitCasts.formatWithCasts(functions, createRowScope(table, condition), condition);
@@ -150,15 +180,18 @@ public final class StoredExpressions {
    * {@code columns} has.
    */
   static void checkStorable(CatalogDraft draft, Expression expression, List<Column> columns) {
+    refuseStoredCalls(draft, expression, "a constraint, an index, a generated column or USING");
+    checkNodes(draft, expression, columns);
+  }
+
+  private static void refuseStoredCalls(CatalogDraft draft, Expression expression, String usage) {
     for (Expression node : streamNodes(expression).toList()) {
       if (node instanceof Expression.FunctionCall call
           && draft.getBase().findObject(Routine.class, call.name().name()).isPresent()) {
         throw SqlException.createUnsupported(
-            "the stored function %s in a constraint, an index, a generated column or USING"
-                .formatted(call.name()));
+            "the stored function %s in %s".formatted(call.name(), usage));
       }
     }
-    checkNodes(draft, expression, columns);
   }
 
   private static void checkNodes(CatalogDraft draft, Expression expression, List<Column> columns) {
@@ -210,7 +243,7 @@ public final class StoredExpressions {
     String text = column.findEffectiveDefault();
     if (text != null
         && streamNodes(SqlParser.parseExpression(text))
-            .anyMatch(node -> findRoutine(node) != null)) {
+            .anyMatch(node -> findRoutine(node, ParameterTypes.createEmpty()) != null)) {
       throw SqlException.createUnsupported("adding a column whose default calls a stored function")
           .withField(
               SqlException.Field.HINT,
@@ -228,12 +261,12 @@ public final class StoredExpressions {
   }
 
   private ExpressionBinder createDefaultBinder(Column column, ParameterTypes parameters) {
-    BindingScope scope = this::bindDefaultNode;
+    BindingScope scope = node -> bindDefaultNode(node, parameters);
     return new ExpressionBinder(
         functions, parameters, scope.withEnumTypes(() -> Column.listEnumTypes(List.of(column))));
   }
 
-  private @Nullable BoundExpression bindDefaultNode(Expression node) {
+  private @Nullable BoundExpression bindDefaultNode(Expression node, ParameterTypes parameters) {
     if (node instanceof ColumnReference) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
@@ -241,23 +274,21 @@ public final class StoredExpressions {
     if (SequenceReferences.isNextValueCall(node)) {
       return NEXT_VALUE;
     }
-    RoutineResolver.Match match = findRoutine(node);
+    RoutineResolver.Match match = findRoutine(node, parameters);
     if (match != null && match.routine().returnsSet()) {
       throw SqlException.createUnsupported("a set-returning function in DEFAULT");
     }
     return match == null ? null : new BoundSlot(1, match.resultType(), -1);
   }
 
-  private RoutineResolver.@Nullable Match findRoutine(Expression node) {
-    BindingScope scope = this::bindDefaultNode;
+  private RoutineResolver.@Nullable Match findRoutine(Expression node, ParameterTypes parameters) {
+    BindingScope scope = argument -> bindDefaultNode(argument, parameters);
     return node instanceof Expression.FunctionCall call
         ? createResolver(draft, functions)
             .findCall(
                 call,
                 new ExpressionBinder(
-                    functions,
-                    ParameterTypes.createEmpty(),
-                    scope.withEnumTypes(draft::getEnumTypes)))
+                    functions, parameters, scope.withEnumTypes(draft::getEnumTypes)))
         : null;
   }
 
@@ -267,7 +298,7 @@ public final class StoredExpressions {
 
   /** Gives a call of a stored function its schema, so that no search path changes it. */
   private Expression qualifyCall(Expression node) {
-    RoutineResolver.Match match = findRoutine(node);
+    RoutineResolver.Match match = findRoutine(node, ParameterTypes.createEmpty());
     return match != null && node instanceof Expression.FunctionCall call
         ? call.withName(
             CatalogRelation.qualifyName(match.routine().namespace(), match.routine().name()))

@@ -1,7 +1,6 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.ActionTriggers;
-import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Routine;
@@ -11,17 +10,9 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction;
-import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
-import io.kindb.sql.expression.BindingScope;
-import io.kindb.sql.expression.BoundColumn;
-import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.ExpressionBinder;
-import io.kindb.sql.expression.FunctionRegistry;
-import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.parser.RoutineText;
-import io.kindb.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -29,7 +20,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements on triggers. */
-record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineResolver resolver) {
+record TriggerCommands(
+    CatalogDraft draft, StoredExpressions expressions, RoutineResolver resolver) {
   private static final int MAX_TRIGGER_COUNT = 100;
 
   void createTrigger(RoutineCommand.CreateTrigger create) {
@@ -41,9 +33,12 @@ record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineRe
             .map(event -> Trigger.Event.valueOf(event.toUpperCase(Locale.ROOT)))
             .sorted()
             .toList();
-    if (firing.condition() != null) {
-      checkCondition(functions, table, firing.condition(), events);
-    }
+    String condition =
+        firing.condition() == null
+            ? null
+            : expressions.resolveConstants(
+                firing.condition(),
+                TriggerConditions.createProbe(expressions.getFunctions(), table, events));
     Routine routine = resolveFunction(create.function());
     Trigger existing = findTrigger(table, create.name());
     if (existing != null && !create.replaces()) {
@@ -63,7 +58,7 @@ record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineRe
             firing.columnNames().stream()
                 .map(name -> ColumnCommands.resolveColumn(table, name).id())
                 .toList(),
-            firing.condition(),
+            condition,
             routine.id(),
             create.arguments(),
             true,
@@ -123,39 +118,6 @@ record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineRe
     return names.stream().allMatch(name -> table.findColumn(name) != null)
         ? names.stream().map(name -> ColumnCommands.resolveColumn(table, name).id()).toList()
         : List.of();
-  }
-
-  static void checkCondition(
-      FunctionRegistry functions, Table table, String condition, List<Trigger.Event> events) {
-    BoundExpression row = new BoundColumn(0, RoutineTypes.createRowType(table), -1);
-    BindingScope scope =
-        node -> {
-          String name =
-              switch (node) {
-                case Expression.ColumnReference(QualifiedName qualifier, String column) ->
-                    qualifier == null ? column : qualifier.name();
-                case Expression.Star(QualifiedName qualifier) when qualifier != null ->
-                    qualifier.name();
-                default -> "";
-              };
-          if (!name.matches("old|new")) {
-            return null;
-          }
-          if (events.contains(name.equals("old") ? Trigger.Event.INSERT : Trigger.Event.DELETE)) {
-            throw new SqlException(
-                SqlState.INVALID_OBJECT_DEFINITION,
-                "the trigger's WHEN condition cannot reference %s values"
-                    .formatted(name.toUpperCase(Locale.ROOT)));
-          }
-          return node instanceof Expression.ColumnReference reference && reference.table() != null
-              ? BoundColumn.of(ColumnCommands.resolveColumn(table, reference.name()), 0)
-              : row;
-        };
-    new ExpressionBinder(
-            functions,
-            ParameterTypes.createEmpty(),
-            scope.withEnumTypes(() -> Column.listEnumTypes(table.columns())))
-        .bindCondition(SqlParser.parseExpression(condition), "WHEN");
   }
 
   private Routine resolveFunction(QualifiedName name) {

@@ -63,7 +63,8 @@ public final class UserTypes {
   }
 
   /**
-   * Drops {@code type} and, under {@code cascade}, its {@code columns} and the views that use it.
+   * Drops {@code type} and, under {@code cascade}, its {@code columns} and the other objects that
+   * use it.
    */
   static void dropType(
       CatalogDraft draft,
@@ -92,5 +93,6 @@ public final class UserTypes {
                             CatalogRelation.qualifyName(table.namespace(), table.name()),
                             false,
                             actions)));
+    new DropCommands(draft, cascade).dropTypeDependents(type.name());
   }
 }

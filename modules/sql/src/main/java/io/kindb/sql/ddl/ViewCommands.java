@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -16,6 +17,7 @@ import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.parser.QueryFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
 import java.time.ZoneId;
@@ -26,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +109,13 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
     Set<List<String>> changedNames = collectChangedRelations(base, target);
     boolean changesTypes =
         !Set.copyOf(target.objects()).containsAll(UserTypes.streamTypes(base).toList());
+    List<Routine> changedRoutines =
+        base.streamObjects(Routine.class)
+            .filter(
+                routine ->
+                    changedNames.contains(
+                        List.of(routine.namespace().schemaName(), routine.returnTableName())))
+            .toList();
     Set<String> baseDefinitions =
         base.streamObjects(View.class)
             .map(view -> view.id() + view.definition())
@@ -117,6 +127,11 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
             .filter(
                 view ->
                     changesTypes
+                        || changedRoutines.stream()
+                            .anyMatch(
+                                routine ->
+                                    containsNode(
+                                        view, node -> RoutineResolver.isStoredCall(node, routine)))
                         || view.dependencies().stream()
                             .anyMatch(
                                 used ->
@@ -135,6 +150,12 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
       renamed.forEach(draft::putObject);
       verifyViews(renamed, "a change that would affect");
     }
+  }
+
+  /** Returns whether an expression in the query of {@code view} satisfies {@code predicate}. */
+  static boolean containsNode(View view, Predicate<Expression> predicate) {
+    return QueryFormatter.listExpressions(SqlParser.parseStoredQuery(view.definition())).stream()
+        .anyMatch(predicate);
   }
 
   /**
