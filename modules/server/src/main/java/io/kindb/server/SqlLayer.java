@@ -122,6 +122,7 @@ final class SqlLayer {
     if (loop.getIndex() == 0) {
       new DefinitionUpgrader(loop, schemas, schemaChanger, control::isMetadataLeader)
           .watchCatalog();
+      slots.scheduleClockAdvance();
       slots.scheduleCleanup(control::isMetadataLeader);
     }
     var engine =

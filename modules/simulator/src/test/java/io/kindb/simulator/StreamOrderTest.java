@@ -9,6 +9,7 @@ import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +64,18 @@ class StreamOrderTest extends SlotTestBase {
 
     assertThat(commitLsns).allMatch(lsn -> lsn <= currentLsn);
     assertThat(readChanges(1, reader)).isEmpty();
+  }
+
+  @Test
+  void clockOutrunsTheLsnsAfterABackwardJumpButNotTheWallClock() {
+    for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {
+      cluster.getMachine(nodeIndex).jumpClock(-300_000);
+    }
+    long startLsn = runOnNode(1, ReplicationSlots::readCurrentLsn);
+    simulation.runFor(10_000);
+
+    assertThat(runOnNode(1, ReplicationSlots::readCurrentLsn) - startLsn)
+        .isBetween(350_000_000L, 1_000_000_000L);
   }
 
   @Test
@@ -196,19 +209,84 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
-  void reusedKeyEndsTheDelayOfItsRow() {
+  void writeThatReusesADelayedKeyIsSentWithTheRestOfTheCascade() {
     deleteWithStalledCascade("DELETE FROM projects");
     connection.query("DELETE FROM users");
     connection.query("INSERT INTO users VALUES (5, 'a')");
+    connection.query("INSERT INTO projects VALUES (6, 5)");
+    SlotReader reader = openSlot(1);
+    simulation.runFor(1_000);
+    for (int count = 0; count < 5; count++) {
+      runOnNode(1, _ -> reader.readTransactions(_ -> Promise.failed(new IllegalStateException())));
+    }
+    runOnNode(
+        1,
+        _ -> {
+          reader.confirmLsn(Long.MAX_VALUE);
+          return reader.close();
+        });
+    finishCascade();
+
+    assertThat(readTransactions(2, openSlot(2)))
+        .containsExactly(
+            List.of(
+                "DELETE comments 3",
+                "DELETE tasks 2",
+                "DELETE projects 1",
+                "DELETE users 1",
+                "INSERT users 5",
+                "INSERT projects 6"));
+  }
+
+  @Test
+  void newKeyOfADelayedRowsParentIsSentWithTheRestOfTheCascade() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5");
+    connection.query("CREATE TABLE labels (id int PRIMARY KEY)");
+    finishCascade();
+
+    assertThat(readTransactions(1, openSlot(1)))
+        .containsExactly(
+            List.of("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "UPDATE users 5"));
+  }
+
+  @Test
+  void reusedKeyFollowsTheBlockingReferenceThatItsCascadeExempts() {
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY);
+        ALTER TABLE comments ADD label_id int REFERENCES labels DEFERRABLE INITIALLY DEFERRED""");
+    connection.query("INSERT INTO labels VALUES (4); UPDATE comments SET label_id = 4");
+    deleteWithStalledCascade("DELETE FROM labels; DELETE FROM projects");
+    connection.query("INSERT INTO labels VALUES (4)");
     finishCascade();
 
     assertThat(readChanges(1, openSlot(1)))
-        .containsExactly(
-            "DELETE projects 1",
-            "DELETE users 1",
-            "INSERT users 5",
-            "DELETE comments 3",
-            "DELETE tasks 2");
+        .containsSubsequence("DELETE comments 3", "DELETE labels 4", "INSERT labels 4");
+  }
+
+  @Test
+  void transactionsAreNotJoinedAcrossTheSnapshotOfANewSlot() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5");
+    connection.query("SELECT pg_create_logical_replication_slot('copy', 'pgoutput')");
+    connection.query("INSERT INTO users VALUES (6, 'b')");
+    finishCascade();
+
+    assertThat(readTransactions(1, openSlot(1))).contains(List.of("INSERT users 6"));
+  }
+
+  @Test
+  @ExpectedFailure("a schema change ends the wait for the cascade of a row whose key is reused")
+  void childrenPrecedeAReusedKeyAcrossASchemaChange() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5");
+    connection.query("ALTER TABLE users RENAME TO members");
+    connection.query("INSERT INTO members VALUES (6, 'b')");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsSubsequence("DELETE tasks 2", "DELETE projects 1");
   }
 
   @Test

@@ -82,6 +82,17 @@ final class ChangeDecoder {
     return delayer == null || schema == null ? initialDeletes : delayer.listDeletes();
   }
 
+  /** See {@link DeleteDelayer#mayHaveOrphans}. */
+  boolean mayHaveOrphans() {
+    return delayer != null && delayer.mayHaveOrphans();
+  }
+
+  void forgetOrphans() {
+    if (delayer != null) {
+      delayer.forgetOrphans();
+    }
+  }
+
   Promise<DecodedTransaction> decodeTransaction(LoggedTransaction transaction) {
     long version = 0;
     boolean changesSchema = false;

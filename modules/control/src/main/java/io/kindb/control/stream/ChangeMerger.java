@@ -95,7 +95,7 @@ final class ChangeMerger {
 
   /** Returns the position after the transactions that were yielded, without a decoder's state. */
   StreamPosition getPosition() {
-    return new StreamPosition(returnedTimestamp, lsn, 0, List.of());
+    return new StreamPosition(returnedTimestamp, lsn, 0);
   }
 
   /**

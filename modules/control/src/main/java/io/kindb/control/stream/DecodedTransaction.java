@@ -24,7 +24,7 @@ public record DecodedTransaction(
    * @param oldKey equals {@code key}, unless an update changes the primary key
    * @param step see {@link RowEvent#step}
    * @param target see {@link RowEvent#target}
-   * @param lsn 0, or that of a {@link DelayedDelete}
+   * @param lsn 0, or its own if it is sent with a later transaction
    */
   public record Change(
       TableSchema table,
@@ -60,6 +60,10 @@ public record DecodedTransaction(
 
     public Row decodeNewRow() {
       return table.getRowCodec().decodeRow(key, requireNonNull(newValue));
+    }
+
+    Change withPosition(int newStep, long newLsn) {
+      return new Change(table, oldKey, oldValue, key, newValue, newStep, target, newLsn);
     }
 
     /** Returns a delete and an insert. */

@@ -15,12 +15,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Holds back the DELETE of a row until no other row of the consumer references it (L6).
@@ -59,7 +61,16 @@ final class DeleteDelayer {
 
   private static final class Cascade {
     final Set<Node> pinnedNodes = new LinkedHashSet<>(0);
-    int tombstoneCount;
+    final Set<Node> tombstoneNodes = new LinkedHashSet<>(2);
+  }
+
+  /** The pinned rows that writes have released. They have no effect on the other state. */
+  private static final class EarlyReleases {
+    final List<byte[]> ownKeys = new ArrayList<>(0);
+    final Set<TransactionId> cascadeIds = new HashSet<>(0);
+
+    /** The tombstones that those cascades had then, until they end. */
+    final Set<byte[]> tombstoneKeys = KeyMap.createLookupSet();
   }
 
   /** From the oldest. */
@@ -73,6 +84,7 @@ final class DeleteDelayer {
   private final ArrayDeque<Node> candidates = new ArrayDeque<>();
 
   private final List<Node> releasedNodes = new ArrayList<>();
+  private EarlyReleases earlyReleases = new EarlyReleases();
   private long sizeBytes;
 
   boolean isEmpty() {
@@ -101,12 +113,13 @@ final class DeleteDelayer {
     node.parentKeys.forEach(
         key -> childrenByParentKey.computeIfAbsent(key, _ -> new LinkedHashSet<>(2)).add(node));
     if (delete.hasTombstone()) {
-      cascadesById.computeIfAbsent(delete.deleteId(), _ -> new Cascade()).tombstoneCount++;
+      cascadesById.computeIfAbsent(delete.deleteId(), _ -> new Cascade()).tombstoneNodes.add(node);
     }
     candidates.add(node);
   }
 
   void endTombstone(byte[] rowKey) {
+    earlyReleases.tombstoneKeys.remove(rowKey);
     Node node = nodesByOwnKey.get(rowKey);
     if (node != null && node.delete.hasTombstone()) {
       clearTombstone(node);
@@ -129,7 +142,8 @@ final class DeleteDelayer {
           RowKeys.subtractKeys(
               RowKeys.listOwnKeys(table, update.decodeOldRow()),
               RowKeys.listOwnKeys(table, update.decodeNewRow()))) {
-        releaseWithChildren(childrenByParentKey.getOrDefault(key, Set.of()));
+        releaseWithChildren(
+            childrenByParentKey.getOrDefault(key, Set.of()), this::recordEarlyRelease);
       }
     }
   }
@@ -143,7 +157,8 @@ final class DeleteDelayer {
     releaseWithChildren(
         nodes.stream()
             .filter(node -> !keptByTable.computeIfAbsent(node.table, old -> isKept(old, schema)))
-            .toList());
+            .toList(),
+        _ -> {});
     List<Node> oldNodes = List.copyOf(nodes);
     nodes.clear();
     nodesByOwnKey.clear();
@@ -209,6 +224,25 @@ final class DeleteDelayer {
     return changes;
   }
 
+  /** Returns whether the consumer may have a child of a row that a write has released. */
+  boolean mayHaveOrphans() {
+    if (!earlyReleases.tombstoneKeys.isEmpty()) {
+      return true;
+    }
+    List<byte[]> keys = earlyReleases.ownKeys;
+    while (!keys.isEmpty() && !childrenByParentKey.containsKey(keys.getLast())) {
+      keys.removeLast();
+    }
+    return !keys.isEmpty();
+  }
+
+  /** Makes {@link #mayHaveOrphans} ignore the writes so far. */
+  void forgetOrphans() {
+    if (!earlyReleases.cascadeIds.isEmpty()) {
+      earlyReleases = new EarlyReleases();
+    }
+  }
+
   private void releaseCandidates() {
     while (!candidates.isEmpty()) {
       Node candidate = candidates.remove();
@@ -268,15 +302,29 @@ final class DeleteDelayer {
   private void releaseHolder(byte[] key) {
     Node holder = nodesByOwnKey.get(key);
     if (holder != null) {
-      releaseWithChildren(List.of(holder));
+      releaseWithChildren(List.of(holder), this::recordEarlyRelease);
     }
   }
 
-  private void releaseWithChildren(Collection<Node> roots) {
+  private void recordEarlyRelease(Node node) {
+    TransactionId id = node.delete.deleteId();
+    if (earlyReleases.cascadeIds.contains(id) || isPinned(node)) {
+      earlyReleases.ownKeys.addAll(node.ownKeys);
+      if (earlyReleases.cascadeIds.add(id)) {
+        requireNonNull(cascadesById.get(id))
+            .tombstoneNodes
+            .forEach(holder -> earlyReleases.tombstoneKeys.add(holder.delete.key()));
+      }
+    }
+  }
+
+  /** {@code listener} sees each row before its release. */
+  private void releaseWithChildren(Collection<Node> roots, Consumer<Node> listener) {
     var remaining = new ArrayDeque<>(roots);
     while (!remaining.isEmpty()) {
       Node node = remaining.remove();
       if (!node.isReleased) {
+        listener.accept(node);
         iterateChildren(node).forEachRemaining(remaining::add);
         releaseNode(node);
       }
@@ -305,7 +353,8 @@ final class DeleteDelayer {
   private void clearTombstone(Node node) {
     node.delete = node.delete.withoutTombstone();
     Cascade cascade = requireNonNull(cascadesById.get(node.delete.deleteId()));
-    if (--cascade.tombstoneCount == 0) {
+    cascade.tombstoneNodes.remove(node);
+    if (cascade.tombstoneNodes.isEmpty()) {
       cascadesById.remove(node.delete.deleteId());
       candidates.addAll(cascade.pinnedNodes);
     }

@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -46,9 +48,13 @@ final class ReferenceOrder {
     int takerIndex = NO_INDEX;
 
     int releaserIndex = NO_INDEX;
+    boolean isRetaken;
 
     /** The changes that have removed a reference, until the key is taken again. */
     IntList formerChildren = new IntArrayList(0);
+
+    /** The {@code formerChildren} of the row that had the key before the transaction. */
+    final IntList firstChildren = formerChildren;
 
     /** The changes that have referenced the key, perhaps while no row had it. */
     final IntList earlyChildren = new IntArrayList(0);
@@ -112,9 +118,10 @@ final class ReferenceOrder {
     }
     var tables = new LinkedHashSet<TableSchema>();
     changes.forEach(change -> tables.add(change.table()));
+    Set<Integer> tableIds = tables.stream().map(TableSchema::getId).collect(Collectors.toSet());
     return tables.stream()
         .flatMap(table -> table.getParentEdges().stream())
-        .anyMatch(edge -> tables.contains(edge.getParent()));
+        .anyMatch(edge -> tableIds.contains(edge.getParent().getId()));
   }
 
   private void addChange(Change change) {
@@ -137,9 +144,8 @@ final class ReferenceOrder {
             new IntArrayList(0),
             new ArrayList<>(0));
     nodes.add(node);
-    if (oldRow != null) {
-      addDependency(node, getState(change.oldKey()).writerIndex);
-    }
+    int writerIndex = oldRow == null ? NO_INDEX : getState(change.oldKey()).writerIndex;
+    addDependency(node, writerIndex);
     for (byte[] key : node.releasedKeys) {
       KeyState state = getState(key);
       state.takerIndex = NO_INDEX;
@@ -147,8 +153,14 @@ final class ReferenceOrder {
       state.earlyChildren.clear();
       node.formerChildren.add(state.formerChildren);
     }
-    RowKeys.subtractKeys(oldReferences, newReferences)
-        .forEach(key -> getState(key).formerChildren.add(index));
+    boolean deletesStoredRow = newRow == null && writerIndex == NO_INDEX;
+    for (byte[] key : RowKeys.subtractKeys(oldReferences, newReferences)) {
+      KeyState state = getState(key);
+      state.formerChildren.add(index);
+      if (deletesStoredRow && state.isRetaken) {
+        state.firstChildren.add(index);
+      }
+    }
   }
 
   /** A step gives up its keys and references, then takes keys, and then references them. */
@@ -179,6 +191,7 @@ final class ReferenceOrder {
     state.earlyChildren.forEach((int childIndex) -> addDependency(nodes.get(childIndex), index));
     state.earlyChildren.clear();
     if (state.releaserIndex != NO_INDEX) {
+      state.isRetaken = true;
       state.formerChildren = new IntArrayList(0);
     }
   }

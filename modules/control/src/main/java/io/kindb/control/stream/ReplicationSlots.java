@@ -3,7 +3,6 @@ package io.kindb.control.stream;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Publication;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.metadata.MetadataClient;
@@ -83,16 +82,11 @@ public final class ReplicationSlots {
   public Promise<Long> readCurrentLsn() {
     return (hasPublication() ? EndedCascades.awaitRemoval(gateway) : Promise.done())
         .then(_ -> readGlobalTimestamp())
-        .then(timestamp -> CurrentLsn.computeFrom(gateway, timestamp));
+        .map(timestamp -> CurrentLsn.computeFrom(gateway, timestamp));
   }
 
   private boolean hasPublication() {
-    return gateway
-        .getLatestSchema()
-        .getCatalog()
-        .streamObjects(Publication.class)
-        .findAny()
-        .isPresent();
+    return !gateway.getLatestSchema().listPublications().isEmpty();
   }
 
   private Promise<Long> readGlobalTimestamp() {
@@ -137,7 +131,7 @@ public final class ReplicationSlots {
             isTemporary,
             delaysDeletes,
             State.CREATING,
-            new StreamPosition(0, 0, 0, List.of()),
+            new StreamPosition(0, 0, 0),
             0,
             owner,
             null);
@@ -197,8 +191,7 @@ public final class ReplicationSlots {
                                                         new StreamPosition(
                                                             start.timestamp(),
                                                             start.lsn(),
-                                                            snapshot.catalogVersion(),
-                                                            List.of()),
+                                                            snapshot.catalogVersion()),
                                                         start.lsn(),
                                                         snapshot)))));
   }
@@ -226,8 +219,7 @@ public final class ReplicationSlots {
                               .max(Comparator.comparingLong(slot -> slot.position().timestamp()))
                               .orElse(null);
                       if (reference == null) {
-                        return Promise.of(
-                            Optional.of(new StreamPosition(timestamp, timestamp, 0, List.of())));
+                        return Promise.of(Optional.of(new StreamPosition(timestamp, timestamp, 0)));
                       }
                       unreadableTimestampsByHolderId.put(
                           reference.holderId(), reference.position().timestamp());
@@ -298,6 +290,11 @@ public final class ReplicationSlots {
                         .toList(),
                     1,
                     this::removeSlot));
+  }
+
+  /** One event loop of each node must call this. */
+  public void scheduleClockAdvance() {
+    CurrentLsn.scheduleAdvance(gateway, /* minTimestamp= */ 0);
   }
 
   /**

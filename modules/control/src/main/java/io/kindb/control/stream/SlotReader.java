@@ -1,5 +1,6 @@
 package io.kindb.control.stream;
 
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -30,9 +31,9 @@ public final class SlotReader {
   private final SlotStore store;
   private final SlotHold hold;
   private final ReplicationSlot acquired;
-  private final long startLsn;
   private final ChangeMerger merger;
   private final ChangeDecoder decoder;
+  private final TransactionJoiner joiner;
   private final ArrayDeque<StreamPosition> unconfirmedPositions = new ArrayDeque<>();
   private StreamPosition confirmedPosition;
   private long confirmedLsn;
@@ -55,9 +56,10 @@ public final class SlotReader {
     this.acquired = acquired;
     confirmedPosition = acquired.position();
     confirmedLsn = acquired.confirmedLsn();
-    startLsn = Math.max(requestedLsn, confirmedLsn);
+    long startLsn = Math.max(requestedLsn, confirmedLsn);
     merger = new ChangeMerger(hold, confirmedPosition);
     decoder = new ChangeDecoder(hold, acquired, publicationNames, startLsn, merger::checkOpen);
+    joiner = new TransactionJoiner(hold.gateway().loop(), confirmedPosition, startLsn);
   }
 
   /**
@@ -70,25 +72,39 @@ public final class SlotReader {
         .then(
             transactions ->
                 Parallel.forEach(
-                    transactions,
-                    1,
-                    transaction ->
-                        decoder
-                            .decodeTransaction(transaction)
-                            .then(
-                                decoded -> {
-                                  decodedLsn = transaction.getEndLsn();
-                                  return decoded.isEmpty() || transaction.commitLsn() < startLsn
-                                      ? Promise.done()
-                                      : consumer.apply(decoded);
-                                })))
+                    transactions, 1, transaction -> passTransaction(transaction, consumer)))
         .handle(_ -> Promise.of(recordPosition()), this::recordIfLost);
   }
 
+  private Promise<Unit> passTransaction(
+      LoggedTransaction transaction, Function<DecodedTransaction, Promise<Unit>> consumer) {
+    List<ReplicationSlot> slots = store.findWrittenSlots(transaction);
+    if (slots != null) {
+      joiner.setSlotCreationRunning(
+          slots.stream().anyMatch(slot -> slot.state() == ReplicationSlot.State.CREATING));
+    }
+    return decoder
+        .decodeTransaction(transaction)
+        .then(decoded -> joiner.addTransaction(decoded, decoder.mayHaveOrphans()))
+        .then(
+            ready -> {
+              if (!joiner.isWaiting()) {
+                decodedLsn = transaction.getEndLsn();
+                decoder.forgetOrphans();
+              }
+              return ready.size() == 1
+                  ? consumer.apply(ready.getFirst())
+                  : Parallel.forEach(ready, 1, consumer);
+            });
+  }
+
   private long recordPosition() {
+    merger.setDecoderBytes(decoder.getHeapBytes() + joiner.getHeapBytes());
+    if (joiner.isWaiting()) {
+      return decodedLsn;
+    }
     StreamPosition position = merger.getPosition();
     decodedLsn = position.lsn();
-    merger.setDecoderBytes(decoder.getHeapBytes());
     long nowMillis = hold.gateway().loop().getMonotonicMillis();
     long maxBytes =
         Math.min(MAX_POSITION_BYTES, (nowMillis - lastPositionMillis) * POSITION_BYTES_PER_MILLI);
@@ -103,7 +119,9 @@ public final class SlotReader {
               position.timestamp(),
               position.lsn(),
               decoder.getCatalogVersion(),
-              decoder.listDelayedDeletes()));
+              decoder.listDelayedDeletes(),
+              joiner.excludesNewSnapshots()
+                  && hold.gateway().clusterVersion().isActive(ClusterFeature.ROW_EVENTS)));
       unconfirmedBytes += unconfirmedPositions.getLast().computeDelayedBytes();
     }
     return decodedLsn;

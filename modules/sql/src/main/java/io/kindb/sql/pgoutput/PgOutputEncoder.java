@@ -89,7 +89,7 @@ public final class PgOutputEncoder {
       beginMessage('T', ++lsn);
       writer.writeInt(transaction.truncatedTables().size());
       writer.writeByte(0);
-      transaction.truncatedTables().forEach(table -> writer.writeInt(table.getId()));
+      transaction.truncatedTables().forEach(table -> writer.writeInt(table.getTable().getOid()));
       sendMessage();
     }
   }
@@ -99,7 +99,7 @@ public final class PgOutputEncoder {
     beginMessage(
         change.oldValue() == null ? 'I' : change.newValue() == null ? 'D' : 'U',
         change.lsn() != 0 ? change.lsn() : ++lsn);
-    writer.writeInt(change.table().getId());
+    writer.writeInt(change.table().getTable().getOid());
     if (change.oldValue() != null
         && (relation.hasFullIdentity || change.newValue() == null || change.changesPrimaryKey())) {
       writeTuple(relation.hasFullIdentity ? 'O' : 'K', relation, change.decodeOldRow().values());
@@ -187,7 +187,7 @@ public final class PgOutputEncoder {
   private void writeRelation(Relation relation) {
     Table table = relation.table.getTable();
     beginMessage('R', 0);
-    writer.writeInt(table.id());
+    writer.writeInt(table.getOid());
     RowEvent.Target target = relation.target;
     writeString(target == null ? table.namespace().schemaName() : target.schemaName());
     writeString(target == null ? table.name() : target.tableName());

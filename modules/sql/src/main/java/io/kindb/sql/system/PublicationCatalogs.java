@@ -47,7 +47,7 @@ final class PublicationCatalogs {
                     streamMembers(catalog).filter(member -> !member.publication.hasAllTables()))
             .addConstants(OID, null, "oid")
             .addColumn("prpubid", OID, member -> member.publication.id())
-            .addColumn("prrelid", OID, member -> member.table.id())
+            .addColumn("prrelid", OID, member -> member.table.getOid())
             .addConstants(TEXT, null, "prqual")
             .addConstants(SqlType.INT2VECTOR, null, "prattrs"),
         RelationDefinition.defineCatalog(
@@ -140,7 +140,7 @@ final class PublicationCatalogs {
                   .orElseThrow(() -> Publication.createUndefinedError(arguments.getText(0)));
           return catalog.tables().stream()
               .filter(publication::includesTable)
-              .map(table -> new @Nullable Object[] {(long) table.id(), null, null})
+              .map(table -> new @Nullable Object[] {(long) table.getOid(), null, null})
               .iterator();
         });
     registry.addStable(
@@ -166,7 +166,7 @@ final class PublicationCatalogs {
   private static Optional<Table> findTable(Arguments arguments) {
     long oid = ((ObjectReference) arguments.getValue(0)).oid();
     return arguments.getContext().getCatalog().tables().stream()
-        .filter(table -> table.id() == oid)
+        .filter(table -> table.getOid() == oid)
         .findFirst();
   }
 
