@@ -2,6 +2,9 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.state.Effect;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -23,7 +26,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /**
- * Interleaves a {@link RandomMigration} with its writers at the boundaries of its statements. The
+ * Interleaves a {@link RandomMigration} or a {@link RandomRelatedMigration} with its writers at the boundaries of its statements. The
  * sessions that commit must get the results and leave the rows of some serial order.
  *
  * <p>The system properties {@code kindb.firstSeed} and {@code kindb.seedCount} select other seeds.
@@ -32,23 +35,67 @@ class MigrationInterleavingTest {
   private static final long FIRST_SEED = Long.getLong("kindb.firstSeed", 1);
   private static final long SEED_COUNT = Long.getLong("kindb.seedCount", 200);
 
+  /**
+   * The statements of one seed.
+   *
+   * @param setupFormatter takes the number of writers
+   * @param writerGenerator takes the number of a writer
+   * @param overlapsCommit whether the last writer may start during the block's COMMIT
+   */
+  private record Workload(
+      IntFunction<String> setupFormatter,
+      List<String> tableNames,
+      Supplier<List<String>> blockGenerator,
+      IntFunction<List<String>> writerGenerator,
+      boolean overlapsCommit) {}
+
   @Test
   void committedSessionsHaveASerialOrder() {
-    checkSeeds(RandomMigration::generateBlock, RandomMigration::generateWriter);
+    checkSeeds(
+        random -> {
+          var migration = new RandomMigration(random);
+          return createWorkload(migration::generateBlock, migration::generateWriter);
+        });
   }
 
   @Test
   void blockWithSeveralBackfillsHasASerialOrder() {
-    checkSeeds(RandomMigration::generateBackfillBlock, RandomMigration::generateTwoTableWriter);
+    checkSeeds(
+        random -> {
+          var migration = new RandomMigration(random);
+          return createWorkload(migration::generateBackfillBlock, migration::generateTwoTableWriter);
+        });
   }
 
-  private static void checkSeeds(
-      Function<RandomMigration, List<String>> blockGenerator,
-      BiFunction<RandomMigration, Integer, List<String>> writerGenerator) {
+  @Test
+  void blockWithRelatedTablesAndFunctionsHasASerialOrder() {
+    checkSeeds(
+        random -> {
+          var migration = new RandomRelatedMigration(random);
+          return new Workload(
+              RandomRelatedMigration::formatSetup,
+              RandomRelatedMigration.TABLE_NAMES,
+              migration::generateBlock,
+              migration::generateWriter,
+              migration.changesRule());
+        });
+  }
+
+  private static Workload createWorkload(
+      Supplier<List<String>> blockGenerator, IntFunction<List<String>> writerGenerator) {
+    return new Workload(
+        RandomMigration::formatSetup,
+        RandomMigration.TABLE_NAMES,
+        blockGenerator,
+        writerGenerator,
+        /* overlapsCommit= */ false);
+  }
+
+  private static void checkSeeds(Function<RandomGenerator, Workload> workloadFactory) {
     var violations = new ArrayList<String>();
     int concurrentCommitCount = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      var run = new InterleavedRun(seed, blockGenerator, writerGenerator);
+      var run = new InterleavedRun(seed, workloadFactory);
       Outcome actual = run.interleaveSessions();
       List<Outcome> expected = run.runSerialOrdersUntil(actual);
       if (!expected.contains(actual)) {
@@ -87,25 +134,27 @@ class MigrationInterleavingTest {
 
     final List<String> queryLog = new ArrayList<>();
     private final RandomGenerator random;
+    private final SimulatedCluster cluster;
     private final Simulation simulation;
+    private final Workload workload;
     private final List<List<String>> scripts = new ArrayList<>();
     private final List<SimulatedConnection> connections = new ArrayList<>();
     private final SortedMap<Integer, List<Promise<SqlResult>>> responsesBySession = new TreeMap<>();
 
-    InterleavedRun(
-        long seed,
-        Function<RandomMigration, List<String>> blockGenerator,
-        BiFunction<RandomMigration, Integer, List<String>> writerGenerator) {
+    InterleavedRun(long seed, Function<RandomGenerator, Workload> workloadFactory) {
       random = new SplittableRandom(seed);
-      SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(seed, 3, 3);
+      cluster = SimulatedCluster.startWithOneLoop(seed, 3, 3);
       simulation = cluster.getSimulation();
-      var migration = new RandomMigration(random);
+      workload = workloadFactory.apply(random);
+      if (workload.overlapsCommit) {
+        cluster.waitUntilLatestVersionIsActive();
+      }
       int writerCount = random.nextInt(1, 3);
       for (int session = 0; session <= writerCount; session++) {
         scripts.add(
             session == BLOCK
-                ? blockGenerator.apply(migration)
-                : writerGenerator.apply(migration, session));
+                ? workload.blockGenerator.get()
+                : workload.writerGenerator.apply(session));
         connections.add(cluster.connect(session));
       }
     }
@@ -122,13 +171,32 @@ class MigrationInterleavingTest {
               random.nextBoolean() ? schedule.size() : random.nextInt(1, schedule.size()), session);
         }
       }
-      for (int session : schedule) {
-        // A short timeout lets the next query overlap this one.
-        simulation.tryRunUntil(
-            sendNextQuery(session)::isDone,
-            random.nextInt(4) == 0 ? random.nextInt(20) : QUERY_TIMEOUT_MILLIS);
+      boolean overlapsCommit = workload.overlapsCommit && random.nextBoolean();
+      if (overlapsCommit) {
+        int lastSession = scripts.size() - 1;
+        schedule.removeIf(session -> session == lastSession);
+        schedule.addAll(
+            schedule.lastIndexOf(BLOCK) + 1,
+            Collections.nCopies(scripts.getLast().size(), lastSession));
+      }
+      for (int index = 0; index < schedule.size(); index++) {
+        Promise<SqlResult> response = sendNextQuery(schedule.get(index));
+        if (overlapsCommit && index == schedule.lastIndexOf(BLOCK)) {
+          waitUntilRowsAreCommitted(response);
+        } else {
+          // A short timeout lets the next query overlap this one.
+          simulation.tryRunUntil(
+              response::isDone, random.nextInt(4) == 0 ? random.nextInt(20) : QUERY_TIMEOUT_MILLIS);
+        }
       }
       return collectOutcome();
+    }
+
+    /** Returns between the block's decision and its publication, unless it fails or waits. */
+    private void waitUntilRowsAreCommitted(Promise<SqlResult> commit) {
+      boolean[] isCommitted = {false};
+      cluster.addEffectListener(effect -> isCommitted[0] |= effect instanceof Effect.Resolve);
+      simulation.tryRunUntil(() -> isCommitted[0] || commit.isDone(), QUERY_TIMEOUT_MILLIS);
     }
 
     /**
@@ -158,7 +226,7 @@ class MigrationInterleavingTest {
 
     private void resetTables() {
       responsesBySession.clear();
-      connections.get(BLOCK).query(RandomMigration.formatSetup(scripts.size() - 1));
+      connections.get(BLOCK).query(workload.setupFormatter.apply(scripts.size() - 1));
     }
 
     private Promise<SqlResult> sendNextQuery(int session) {
@@ -206,7 +274,7 @@ class MigrationInterleavingTest {
           });
       return new Outcome(
           resultsBySession,
-          RandomMigration.TABLE_NAMES.stream()
+          workload.tableNames.stream()
               .map(
                   name ->
                       name
@@ -219,7 +287,7 @@ class MigrationInterleavingTest {
 
     /** The row count of a backfill includes the rows that are deleted before the block commits. */
     private static String describeResult(int session, SqlResult result) {
-      return session == BLOCK ? result.rows().toString() : result.commandTag();
+      return session == BLOCK ? result.rows().toString() : result.commandTag() + result.rows();
     }
   }
 }
