@@ -94,6 +94,19 @@ class BackgroundJobTest extends TwoClientTestBase {
   }
 
   @Test
+  void blockDoesNotWaitForTheJobThatItDelays() {
+    Promise<SqlResult> change = startLongChange("CREATE UNIQUE INDEX ON tasks (points)");
+    otherClient.query("BEGIN; CREATE TABLE labels (id int PRIMARY KEY)");
+
+    Promise<SqlResult> insert =
+        otherClient.execute("INSERT INTO tasks VALUES (-1, 0, -1), (-2, 0, -1)");
+
+    assertThat(simulation.tryRunUntil(insert::isDone, 1_000)).isTrue();
+    assertThat(insert.getValue().getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    awaitResult(change).requireSuccess();
+  }
+
+  @Test
   void nameOfAPendingIndexIsNotTakenTwice() {
     Promise<SqlResult> change = startLongChange(CREATE_INDEX);
 

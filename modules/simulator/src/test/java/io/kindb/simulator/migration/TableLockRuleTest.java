@@ -2,6 +2,7 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.testing.ExpectedFailure;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
@@ -276,6 +277,19 @@ class TableLockRuleTest extends TwoClientTestBase {
     client.query(
         BEGIN + "LOCK TABLE tasks;" + FIRST_BACKFILL + "UPDATE tasks SET second = first; COMMIT");
     assertThat(countRows("tasks WHERE second = points")).isEqualTo(3_100);
+  }
+
+  @Test
+  @ExpectedFailure("the trigger writes an existing column, so the UPDATE is locked and buffered")
+  void backfillWithATimestampTriggerStaysOnline() {
+    client.query(
+        """
+        ALTER TABLE tasks ADD updated_at timestamptz;
+        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
+        CREATE TRIGGER touch BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION touch()""");
+    client.query(BEGIN + FIRST_BACKFILL);
+
+    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetrySchedule;
@@ -30,6 +32,15 @@ final class RetryWait {
   Promise<Unit> awaitRetry(RetryException retry, Schema schema) {
     if (retry.getReason() != RetryException.Reason.SCHEMA_CHANGING) {
       return schedule.awaitRetry(retry, schema.getVersion());
+    }
+    if (state.getTransactionSchema().isStaging()) {
+      // The awaited change is a background job, which publishes nothing before the block ends.
+      throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the transaction conflicts with a schema change that is still running")
+          .withField(
+              SqlException.Field.HINT,
+              "Repeat the transaction when kindb.schema_changes shows that the change has ended.");
     }
     if (settings.lockTimeoutMillis() > 0 && schemaWaitMillis >= settings.lockTimeoutMillis()) {
       throw LockSettings.createTimeoutError();
