@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  *     such an epoch
  * @param exclusiveTableIds the tables under the LOCK TABLE of an unfinished block, which take no
  *     new references
+ * @param committingIds the elements that the publication of a block adds, changes or removes, while
+ *     that block's rows may be visible
  */
 @Tag(5)
 @Since(3)
@@ -26,7 +28,8 @@ public record CopyMark(
     long baseVersion,
     @Since(4) List<TableEpoch> tableEpochs,
     @Since(4) List<TableEpoch> lockEpochs,
-    @Since(4) List<Integer> exclusiveTableIds)
+    @Since(4) List<Integer> exclusiveTableIds,
+    @Since(6) List<Integer> committingIds)
     implements CatalogObject {
   /** Reserved, and below every other id. */
   private static final int ID = 1;
@@ -38,7 +41,7 @@ public record CopyMark(
     return catalog
         .streamObjects(CopyMark.class)
         .findAny()
-        .orElse(new CopyMark(0, List.of(), List.of(), List.of()));
+        .orElse(new CopyMark(0, List.of(), List.of(), List.of(), List.of()));
   }
 
   public long getEpoch(int tableId) {
@@ -68,7 +71,8 @@ public record CopyMark(
         previous.baseVersion,
         raiseEpochs(previous.tableEpochs, base, tableIds),
         raiseEpochs(previous.lockEpochs, base, exclusiveTableIds),
-        List.of());
+        List.of(),
+ List.of());
   }
 
   private static List<TableEpoch> raiseEpochs(
@@ -86,7 +90,18 @@ public record CopyMark(
         baseVersion,
         tableEpochs,
         lockEpochs,
-        Stream.concat(exclusiveTableIds.stream(), tableIds.stream()).distinct().toList());
+        Stream.concat(exclusiveTableIds.stream(), tableIds.stream()).distinct().toList(),
+        committingIds);
+  }
+
+  public CopyMark withCommittingIds(Collection<Integer> elementIds) {
+    return new CopyMark(
+        baseVersion, tableEpochs, lockEpochs, exclusiveTableIds, List.copyOf(elementIds));
+  }
+
+  /** Returns whether {@code catalog} lacks the changes of a block whose rows may be visible. */
+  public static boolean precedesPublication(Catalog catalog) {
+    return catalog.transitional() && !getMark(catalog).committingIds.isEmpty();
   }
 
   /** Returns the part of this mark that concerns {@code tableIds}. */
@@ -96,7 +111,8 @@ public record CopyMark(
         baseVersion,
         tableEpochs.stream().filter(isSelected).toList(),
         lockEpochs.stream().filter(isSelected).toList(),
-        exclusiveTableIds.stream().filter(tableIds::contains).toList());
+        exclusiveTableIds.stream().filter(tableIds::contains).toList(),
+ List.of());
   }
 
   /** Returns {@code catalog} with this mark instead of its earlier one. */

@@ -3,6 +3,7 @@ package io.kindb.control.job;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -293,7 +294,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
             staging.listRepointedTableIds(),
             staging.holdsRowLocks());
     return running
-        .runBatch(stage.planBatch(), settings)
+        .runBatch(stage.planBatch(jobs.gateway().clusterVersion().isActive(ClusterFeature.COMMITTING_ELEMENTS)), settings)
         .map(
             unit -> {
               staging.setCommitCatalog(

@@ -37,6 +37,9 @@ public final class CommitStage {
 
   private final Set<Integer> lockedTableIds = new TreeSet<>();
 
+  /** Whether another session can read a row of the block, or wait for one of its locks. */
+  private final boolean isObservable;
+
   public CommitStage(
       StagedCatalog staged,
       Set<Integer> writtenTableIds,
@@ -52,7 +55,8 @@ public final class CommitStage {
     this.copySourceIds = copySourceIds;
     lockedTableIds.addAll(repointedTableIds);
     streamReadOnlyTableIds().forEach(lockedTableIds::add);
-    if (holdsRowLocks || !writtenTableIds.isEmpty() || !lockedTableIds.isEmpty()) {
+    isObservable = holdsRowLocks || !writtenTableIds.isEmpty() || !lockedTableIds.isEmpty();
+    if (isObservable) {
       lockRedefinedTables();
     }
   }
@@ -61,13 +65,15 @@ public final class CommitStage {
    * Returns the versions before the decision, with those that follow a decision to commit. Rows are
    * committed under a version of this batch, which is transitional, so no dump has them without the
    * view.
+   *
+   * @param canListElements whether the versions may have {@link CopyMark#committingIds}
    */
-  public BatchPlan planBatch() {
+  public BatchPlan planBatch(boolean canListElements) {
     List<BatchPlan.Stage> stages =
         List.of(
-            new BatchPlan.Stage(createPreparedCatalog(false), List.of()),
+            new BatchPlan.Stage(createPreparedCatalog(false, canListElements), List.of()),
             new BatchPlan.Stage(
-                createPreparedCatalog(true), List.of(), !writtenTableIds.isEmpty()));
+                createPreparedCatalog(true, canListElements), List.of(), !writtenTableIds.isEmpty()));
     return BatchPlan.create(
         staged, staged.shared(), stages, raiseEpochs(listPublishedCatalogs()), List.of());
   }
@@ -118,7 +124,7 @@ public final class CommitStage {
    * rows. The keys of a table without stored rows are public at once: they act only after the
    * commit.
    */
-  private Catalog createPreparedCatalog(boolean keysSuspended) {
+  private Catalog createPreparedCatalog(boolean keysSuspended, boolean canListElements) {
     var tables = new TreeMap<Integer, Table>();
     for (Table table : staged.shared().tables()) {
       if (isInBase(table.id())) {
@@ -141,8 +147,15 @@ public final class CommitStage {
       }
     }
     viewKeys.forEach(keys::putIfAbsent);
-    return Elements.withContents(
-        staged.shared(), staged.view().nextId(), tables.values(), keys.values());
+    Catalog prepared =
+        Elements.withContents(
+            staged.shared(), staged.view().nextId(), tables.values(), keys.values());
+    return isObservable && canListElements
+        ? CopyMark.getMark(prepared)
+            .withCommittingIds(
+                CatalogDelta.compute(staged.base(), staged.view()).collectElementIds())
+            .applyTo(prepared)
+        : prepared;
   }
 
   /**

@@ -86,6 +86,27 @@ class CommitVisibilityTest {
             "",
             "DROP TABLE archive; CREATE TABLE archive (id int PRIMARY KEY)",
             "INSERT INTO archive VALUES (1)",
+            "archive"),
+        new Case(
+            CREATE_TRIGGER,
+            "CREATE OR REPLACE FUNCTION archive_invoice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive VALUES (7); RETURN NULL; END'",
+            DELETE,
+            "archive WHERE id = 7"),
+        new Case(
+            "CREATE VIEW kept AS SELECT id FROM workspaces WHERE false",
+            "CREATE OR REPLACE VIEW kept AS SELECT id FROM workspaces",
+            "DELETE FROM workspaces WHERE id NOT IN (TABLE kept)",
+            "invoices"),
+        new Case(
+            "",
+            "ALTER TABLE invoices ADD note text",
+            "UPDATE invoices SET note = 'a'",
+            "invoices WHERE note = 'a'"),
+        new Case("", "CREATE TABLE notes (id int)", "INSERT INTO notes VALUES (1)", "notes"),
+        new Case(
+            "",
+            "CREATE TABLE notes (id int)",
+            "INSERT INTO archive SELECT 1 FROM pg_tables WHERE tablename = 'notes'",
             "archive"));
   }
 

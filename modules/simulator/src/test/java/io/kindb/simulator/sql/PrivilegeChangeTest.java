@@ -3,6 +3,9 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -105,11 +108,62 @@ class PrivilegeChangeTest extends TwoClientTestBase {
     assertThat(reporter.queryValue("SELECT nextval('projects_id_seq')")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SET statement_timeout = '30s'", "PASSWORD 'new'"})
+  void openChangeOfTheOwnRoleDelaysNoDdl(String change) {
+    reporter.executeQuery("BEGIN; ALTER ROLE reporter " + change);
+
+    client.query("SET lock_timeout = '1s'; CREATE TABLE tasks (id int); DROP ROLE reporter");
+
+    assertThatExceptionOfType(SqlException.class).isThrownBy(() -> reporter.executeQuery("COMMIT"));
+  }
+
+  @Test
+  void changeOfTheOwnRoleIsTransactional() {
+    reporter.executeQuery("BEGIN; ALTER ROLE reporter SET application_name = 'a'; ROLLBACK");
+    reporter.executeQuery(
+        "BEGIN; ALTER ROLE reporter SET lock_timeout = '3s'; SAVEPOINT s; ALTER ROLE reporter SET lock_timeout = '4s'; ROLLBACK TO s");
+    assertFails("ALTER ROLE reporter SUPERUSER", SqlState.INSUFFICIENT_PRIVILEGE);
+    reporter.executeQuery("ROLLBACK TO s; COMMIT");
+
+    assertThat(findRole().settings()).containsExactly(new Role.SettingValue("lock_timeout", "3s"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PERFORM FROM users",
+        "PERFORM list_users('')",
+        "INSERT INTO projects VALUES (0)",
+        "PERFORM nextval('projects_id_seq')",
+        "PERFORM FROM pg_stat_activity",
+        "PERFORM pg_cancel_backend(1)"
+      })
+  void definerFunctionThatNeedsItsOwnersPrivilegesIsRefused(String statement) {
+    client.query(
+        "CREATE FUNCTION run() RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN %s; RETURN 1; EXCEPTION WHEN insufficient_privilege THEN RETURN 0; END $$"
+            .formatted(statement));
+
+    assertFails("SELECT run()", SqlState.FEATURE_NOT_SUPPORTED);
+    assertFails("SELECT FROM users", SqlState.INSUFFICIENT_PRIVILEGE);
+  }
+
+  @Test
+  void definerFunctionHasItsOwnerAsCurrentUser() {
+    client.query(
+        "CREATE FUNCTION get_users(int) RETURNS text LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT current_user || ' ' || session_user FROM projects WHERE id = $1 $$");
+
+    assertThat(reporter.executeQuery("SELECT DISTINCT get_users(id), current_user FROM projects"))
+        .containsExactly(List.of("kindb reporter", "reporter"));
+  }
+
+  private Role findRole() {
+    return cluster.getLatestSchema().getCatalog().findObject(Role.class, "reporter").orElseThrow();
+  }
+
   private RecordingClient connectRole() {
     return new RecordingClient(
-        simulation,
-        cluster.getSessionFactory(ROLE_NODE_INDEX),
-        cluster.getLatestSchema().getCatalog().findObject(Role.class, "reporter").orElseThrow());
+        simulation, cluster.getSessionFactory(ROLE_NODE_INDEX), findRole(), "reporter");
   }
 
   private void retainCatalog(RecordingClient session) {

@@ -42,8 +42,12 @@ final class RecordingClient implements SessionClient {
 
   /** {@code role} is null for an administrator. */
   RecordingClient(Simulation simulation, SessionFactory factory, Role role) {
+    this(simulation, factory, role, "kindb");
+  }
+
+  RecordingClient(Simulation simulation, SessionFactory factory, Role role, String userName) {
     this.simulation = simulation;
-    session = factory.openSession(role, Map.of("user", "kindb", "database", "kindb"), this);
+    session = factory.openSession(role, Map.of("user", userName, "database", "kindb"), this);
   }
 
   /** Runs a simple query and returns its rows. */

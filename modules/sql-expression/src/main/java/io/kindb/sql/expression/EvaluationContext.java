@@ -42,6 +42,11 @@ public interface EvaluationContext {
 
   String getUserName();
 
+  /** Returns the owner of the SECURITY DEFINER function that is running, or null if none is. */
+  default @Nullable String findDefinerName() {
+    return null;
+  }
+
   /** Returns the id of the session's role in the catalog, or 0 for an administrator. */
   int getRoleId();
 

@@ -8,6 +8,7 @@ import static io.kindb.sql.type.SqlType.NAME_ARRAY;
 import static io.kindb.sql.type.SqlType.REGTYPE;
 import static io.kindb.sql.type.SqlType.TEXT;
 
+import java.util.Objects;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -26,10 +27,15 @@ final class SessionFunctions {
   private SessionFunctions() {}
 
   static void register(FunctionRegistry registry) {
-    for (String name : List.of("current_user", "current_role", "user", "session_user")) {
+    for (String name : List.of("current_user", "current_role", "user")) {
       registry.addStable(
-          Signature.of(name, NAME), arguments -> arguments.getContext().getUserName());
+          Signature.of(name, NAME),
+          arguments ->
+              Objects.requireNonNullElse(
+                  arguments.getContext().findDefinerName(), arguments.getContext().getUserName()));
     }
+    registry.addStable(
+        Signature.of("session_user", NAME), arguments -> arguments.getContext().getUserName());
     for (String name : List.of("current_database", "current_catalog")) {
       registry.addStable(
           Signature.of(name, NAME), arguments -> arguments.getContext().getDatabaseName());

@@ -63,7 +63,9 @@ final class RoutineAnalyzer {
   private void addRoutine(Routine routine, boolean isBelowVolatile) {
     boolean isVolatile = isBelowVolatile || routine.isVolatile();
     if (visits.add(new Visit(routine.id(), isVolatile))) {
-      pendingSources.add(new Source(routine.body(), isVolatile, !routine.settings().isEmpty()));
+      // SECURITY DEFINER sets current_user, as a SET clause would.
+      boolean hasSetClause = !routine.settings().isEmpty() || routine.isSecurityDefiner();
+      pendingSources.add(new Source(routine.body(), isVolatile, hasSetClause));
       addDefaults(
           routine.parameters().stream().map(Routine.Parameter::defaultExpression), isBelowVolatile);
     }

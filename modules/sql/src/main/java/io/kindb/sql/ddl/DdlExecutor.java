@@ -123,6 +123,12 @@ public final class DdlExecutor {
                 .then(_ -> boundsCheck.checkCounters()));
   }
 
+  /** Throws the error that {@code statement} would have under {@code catalog}, without any effect. */
+  public void checkStatement(DdlStatement statement, EvaluationContext context, Catalog catalog) {
+    bindCommand(
+        statement.command(), new CatalogDraft(catalog, context.getNameScope(), _ -> {}), context);
+  }
+
   /** The constraints that the block has dropped still act for other sessions. */
   private static SchemaChange checkAgainstBase(SchemaChange change, StagedChanges changes) {
     Catalog base = changes.findBaseCatalog();

@@ -1,5 +1,7 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.CopyMark;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.MemoryAccount;
 import io.kindb.sql.system.VirtualTable;
 import java.util.Iterator;
@@ -23,6 +25,9 @@ final class CatalogRows {
   }
 
   Iterator<@Nullable Object[]> openScan() {
+    if (CopyMark.precedesPublication(rootFrame.getCatalog())) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
     if (++scanCount == 2) {
       copy = tryCopyRows();
     }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface SessionContext extends SessionInputs {
   String getUserName();
 
+  /** Returns whether a SECURITY DEFINER function is running. */
+  boolean isInDefinerCall();
+
   /** Returns the current settings, with the start times of {@code times}. */
   SessionInputs copyInputs(SessionInputs times);
 

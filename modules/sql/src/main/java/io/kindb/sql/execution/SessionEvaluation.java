@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.sql.role.Privileges;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
@@ -77,6 +78,11 @@ public class SessionEvaluation implements EvaluationContext {
   @Override
   public String getUserName() {
     return session.getUserName();
+  }
+
+  @Override
+  public @Nullable String findDefinerName() {
+    return session.isInDefinerCall() ? Privileges.OWNER_NAME : null;
   }
 
   @Override

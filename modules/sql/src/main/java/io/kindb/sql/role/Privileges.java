@@ -26,6 +26,9 @@ public final class Privileges {
   /** Replaces a text that the user may not read. */
   public static final String HIDDEN_TEXT = "<insufficient privilege>";
 
+  private static final Set<Privilege> OWNER_PRIVILEGES =
+      Set.of(Privilege.READ_DATA, Privilege.WRITE_DATA, Privilege.OWN_SCHEMA);
+
   private final Set<Privilege> granted = EnumSet.noneOf(Privilege.class);
   private final Catalog catalog;
   private final List<Grant> grants;
@@ -35,6 +38,7 @@ public final class Privileges {
   private @Nullable GrantRenames renames;
 
   private long renamesVersion;
+  private boolean isInDefinerCall;
 
   /** A role that has been dropped has no privilege. */
   public Privileges(Catalog catalog, int roleId) {
@@ -50,7 +54,22 @@ public final class Privileges {
   }
 
   public static Privileges of(EvaluationContext context) {
-    return new Privileges(context.getRoleCatalog(), context.getRoleId());
+    var privileges = new Privileges(context.getRoleCatalog(), context.getRoleId());
+    privileges.isInDefinerCall = context.findDefinerName() != null;
+    return privileges;
+  }
+
+  /**
+   * A SECURITY DEFINER function runs with its caller's privileges, and only while its owner's would
+   * give the same result. Any owner is a member of {@link #OWNER_NAME}; its other privileges are
+   * not recorded.
+   */
+  public static SqlException createDefinerError(String operation) {
+    return SqlException.createUnsupported(
+            "a SECURITY DEFINER function whose result depends on its owner's privileges")
+        .withField(SqlException.Field.DETAIL, "The function needs " + operation + ".")
+        .withField(
+            SqlException.Field.HINT, "Declare it SECURITY INVOKER, and give its callers that privilege.");
   }
 
   /** Returns the privilege that membership in a built-in role gives, or null for another name. */
@@ -66,8 +85,13 @@ public final class Privileges {
     };
   }
 
+  /** See {@link #createDefinerError} for the result of {@link #of} in such a function. */
   public boolean hasPrivilege(Privilege privilege) {
-    return granted.contains(privilege);
+    boolean isGranted = granted.contains(privilege);
+    if (isInDefinerCall && !(isGranted && OWNER_PRIVILEGES.contains(privilege))) {
+      throw createDefinerError(describeRequirement(privilege));
+    }
+    return isGranted;
   }
 
   /** Throws 42501, naming {@code operation}, unless the user has {@code privilege}. */

@@ -158,7 +158,11 @@ final class RoutineCalls implements RoutineRunner {
         .then(
             _ -> {
               host.reserveMemory(CALL_BYTES);
-              return runWithSettings(routine.settings(), () -> call.apply(host));
+              Supplier<Promise<T>> body =
+                  () -> runWithSettings(routine.settings(), () -> call.apply(host));
+              return routine.isSecurityDefiner()
+                  ? session.state.getRole().runDefinerCall(body)
+                  : body.get();
             })
         .andFinally(host::close)
         .handle(

@@ -49,6 +49,7 @@ final class SessionBlock {
       SessionSettings.State settings,
       String readOnly,
       DeferredTriggers.State triggers,
+      int roleChangeCount,
       long cumulativeBytes) {}
 
   private final Database database;
@@ -58,6 +59,7 @@ final class SessionBlock {
   private final SessionLocks advisoryLocks;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final DeferredTriggers deferredTriggers = new DeferredTriggers();
+  private final DeferredRoleChanges deferredRoleChanges = new DeferredRoleChanges();
   private Mode mode = Mode.NONE;
   private @Nullable Transaction transaction;
   private @Nullable String isolation;
@@ -98,6 +100,10 @@ final class SessionBlock {
 
   DeferredTriggers getDeferredTriggers() {
     return deferredTriggers;
+  }
+
+  DeferredRoleChanges getDeferredRoleChanges() {
+    return deferredRoleChanges;
   }
 
   boolean hasTransaction() {
@@ -331,6 +337,7 @@ final class SessionBlock {
 
     truncateSavepoints(0);
     deferredTriggers.clear();
+    deferredRoleChanges.truncateStatements(0);
     settings.endTransaction(committed);
     advisoryLocks.endTransaction();
   }
@@ -366,6 +373,7 @@ final class SessionBlock {
             savedSettings,
             getReadOnly(),
             deferredTriggers.getState(),
+            deferredRoleChanges.getStatementCount(),
             cumulativeBytes));
     return savepoints.size() - 1;
   }
@@ -422,6 +430,7 @@ final class SessionBlock {
     settings.rollbackToSavepoint(savepoint.settings);
     readOnly = savepoint.readOnly;
     deferredTriggers.restoreState(savepoint.triggers);
+    deferredRoleChanges.truncateStatements(savepoint.roleChangeCount);
     return stagedChanges == null
         ? Promise.done()
         : stagedChanges.rollbackToSavepoint(savepoint.schemaMarker, statementSettings);

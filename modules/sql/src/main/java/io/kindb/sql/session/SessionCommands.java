@@ -113,13 +113,20 @@ final class SessionCommands {
     }
     SessionCursors cursors = state.getCursors();
     if (cursors.isEmpty()) {
-      return block.commit(() -> state.createStatementSettings(interruption.getCancellation()));
+      return commitWrites(interruption);
     }
     return cursors
-        .commitTransaction(
-            interruption,
-            () -> block.commit(() -> state.createStatementSettings(interruption.getCancellation())))
+        .commitTransaction(interruption, () -> commitWrites(interruption))
         .recover(this::failCommit);
+  }
+
+  private Promise<Unit> commitWrites(Interruption interruption) {
+    return block.getDeferredRoleChanges().getStatementCount() == 0
+        ? block.commit(() -> state.createStatementSettings(interruption.getCancellation()))
+        : state
+            .stageRoleChanges(interruption)
+            .recover(this::failCommit)
+            .then(_ -> commitWrites(interruption));
   }
 
   private Promise<Unit> setTriggerTiming(

@@ -2,6 +2,11 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.Promise;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
@@ -25,6 +30,7 @@ final class SessionRole {
   private long accessVersion;
   private @Nullable String accessToken;
   private @Nullable DatabaseAccess access;
+  private int definerCallCount;
 
   SessionRole(SchemaRegistry schemas, int roleId) {
     this.schemas = schemas;
@@ -76,6 +82,27 @@ final class SessionRole {
             getPrivileges().hasPrivilege(Role.Privilege.SUPERUSER)
                 ? Role.Privilege.SUPERUSER
                 : Role.Privilege.SIGNAL_SESSIONS);
+  }
+
+  boolean isInDefinerCall() {
+    return definerCallCount > 0;
+  }
+
+  /** Runs the {@code call} of a SECURITY DEFINER function. No other call may overlap it. */
+  <T> Promise<T> runDefinerCall(Supplier<Promise<T>> call) {
+    definerCallCount++;
+    return Promise.start(call).andFinally(() -> definerCallCount--);
+  }
+
+  /** Runs a {@code check} that the owner of a running SECURITY DEFINER function would pass. */
+  void checkDataPrivileges(Consumer<Privileges> check) {
+    try {
+      check.accept(getPrivileges());
+    } catch (SqlException error) {
+      throw isInDefinerCall() && error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE
+          ? Privileges.createDefinerError("what its caller lacks: " + error.getMessage())
+          : error;
+    }
   }
 
   boolean isAdministrator() {

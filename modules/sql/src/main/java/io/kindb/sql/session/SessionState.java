@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.Unit;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.Grant;
@@ -350,7 +351,12 @@ final class SessionState implements SessionContext {
   public void checkSequenceWrite(Sequence sequence, Catalog catalog, boolean isNextValue) {
     String operation = isNextValue ? "nextval()" : "setval()";
     checkWritable(operation);
-    Privileges privileges = role.getPrivileges();
+    role.checkDataPrivileges(
+        privileges -> checkSequenceGrants(privileges, sequence, catalog, isNextValue, operation));
+  }
+
+  private static void checkSequenceGrants(
+      Privileges privileges, Sequence sequence, Catalog catalog, boolean isNextValue, String operation) {
     if (privileges.hasPrivilege(Role.Privilege.WRITE_DATA)
         || privileges.hasGrant(
             new Grant(sequence.namespace(), sequence.name(), Grant.Kind.UPDATE), catalog)) {
@@ -375,11 +381,15 @@ final class SessionState implements SessionContext {
 
   /**
    * Throws 42501 if the session's role has been dropped, or lacks a privilege, and the error of a
-   * {@link DatabaseLock} that covers a table of {@code plan}.
+   * {@link DatabaseLock} that covers a table of {@code plan}. See also {@link CommittingElements}.
    */
   void checkAccess(Plan plan) {
+    CommittingElements.checkPlan(plan);
     getAccess().checkTables(plan.tables(), plan.command().isWrite());
-    Privileges privileges = role.getPrivileges();
+    role.checkDataPrivileges(privileges -> checkPlanGrants(privileges, plan));
+  }
+
+  private void checkPlanGrants(Privileges privileges, Plan plan) {
     if (privileges.hasGrants(databaseEntry.id())) {
       for (Grant grant : plan.requiredGrants()) {
         privileges.checkGrant(grant, requireNonNull(plan.schema()).getCatalog());
@@ -404,6 +414,11 @@ final class SessionState implements SessionContext {
     }
   }
 
+  /** See {@link DeferredRoleChanges#stageStatements}. */
+  Promise<Unit> stageRoleChanges(Interruption interruption) {
+    return block.getDeferredRoleChanges().stageStatements(engine, this, interruption);
+  }
+
   SessionRole getRole() {
     return role;
   }
@@ -411,6 +426,11 @@ final class SessionState implements SessionContext {
   @Override
   public int getRoleId() {
     return role.getId();
+  }
+
+  @Override
+  public boolean isInDefinerCall() {
+    return role.isInDefinerCall();
   }
 
   @Override
@@ -461,6 +481,9 @@ final class SessionState implements SessionContext {
 
   @Override
   public Promise<Boolean> signalSession(int targetProcessId, boolean terminates) {
+    if (role.isInDefinerCall()) {
+      throw Privileges.createDefinerError("the privilege to signal a session");
+    }
     return directory
         .sendSignal(new SessionDirectory.Signal(targetProcessId, terminates, null, role.getId()))
         .handle(

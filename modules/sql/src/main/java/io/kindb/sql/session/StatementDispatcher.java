@@ -161,6 +161,12 @@ final class StatementDispatcher {
       state.checkReadWriteMode("a schema change");
     }
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
+    if (DeferredRoleChanges.isDeferred(statement, state)) {
+      return block
+          .getDeferredRoleChanges()
+          .deferStatement(statement, engine, state, settings)
+          .map(StatementResult::ofTag);
+    }
     DdlExecutor executor = engine.getDdlExecutor();
     var context = new SessionEvaluation(engine.getServices(), state);
     Promise<Unit> cancellation = interruption.createSignal();

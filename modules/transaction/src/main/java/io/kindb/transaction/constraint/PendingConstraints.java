@@ -1,5 +1,7 @@
 package io.kindb.transaction.constraint;
 
+import io.kindb.catalog.CopyMark;
+import java.util.Set;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
@@ -10,13 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the violation of a constraint that writers enforce although it is not public. Such a
- * constraint may never commit, so the writer waits for the outcome instead of reporting it.
+ * constraint may never commit, so the writer waits for the outcome instead of reporting it. So
+ * does a statement whose error a committing block may have outdated (I18).
  */
 public final class PendingConstraints {
+  /** Invalid data, constraints, schema names, and other names and privileges. */
+  private static final Set<String> CATALOG_ERROR_CLASSES = Set.of("22", "23", "3F", "42");
+
   private PendingConstraints() {}
 
-  /** Returns whether {@code error}, which arose under {@code schema}, names such a constraint. */
+  /** Returns whether {@code error}, which arose under {@code schema}, is of either kind. */
   public static boolean isViolation(Schema schema, SqlException error) {
+    if (CopyMark.precedesPublication(schema.getCatalog())
+        && CATALOG_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
+      return true;
+    }
     String tableName = error.getFields().get(SqlException.Field.TABLE);
     // A match in another namespace only delays the report of the error.
     return tableName != null
