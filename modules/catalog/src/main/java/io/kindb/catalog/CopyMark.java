@@ -72,7 +72,7 @@ public record CopyMark(
         raiseEpochs(previous.tableEpochs, base, tableIds),
         raiseEpochs(previous.lockEpochs, base, exclusiveTableIds),
         List.of(),
- List.of());
+        List.of());
   }
 
   private static List<TableEpoch> raiseEpochs(
@@ -112,7 +112,7 @@ public record CopyMark(
         tableEpochs.stream().filter(isSelected).toList(),
         lockEpochs.stream().filter(isSelected).toList(),
         exclusiveTableIds.stream().filter(tableIds::contains).toList(),
- List.of());
+        List.of());
   }
 
   /** Returns {@code catalog} with this mark instead of its earlier one. */

@@ -3,7 +3,6 @@ package io.kindb.control.job;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -22,6 +21,7 @@ import io.kindb.control.plan.StatementStage;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -294,7 +294,10 @@ final class BlockChanges implements StagedChanges, MigrationJob {
             staging.listRepointedTableIds(),
             staging.holdsRowLocks());
     return running
-        .runBatch(stage.planBatch(jobs.gateway().clusterVersion().isActive(ClusterFeature.COMMITTING_ELEMENTS)), settings)
+        .runBatch(
+            stage.planBatch(
+                jobs.gateway().clusterVersion().isActive(ClusterFeature.COMMITTING_ELEMENTS)),
+            settings)
         .map(
             unit -> {
               staging.setCommitCatalog(

@@ -114,7 +114,14 @@ final class AdditiveChanges {
   }
 
   private static boolean isExtension(Table table, @Nullable Table target) {
-    return target != null && (table.equals(target) || table.equals(removeAdditions(target, table)));
+    return target != null
+        && (table.equals(target)
+            || storeDefaults(table).equals(storeDefaults(removeAdditions(target, table))));
+  }
+
+  /** A rewrite or a publication stores the stream properties that a table has had implicitly. */
+  private static Table storeDefaults(Table table) {
+    return table.withStreamProperties(table.streamProperties());
   }
 
   /** Returns {@code target} without the elements, NOT NULLs and validations that are new in it. */

@@ -73,7 +73,9 @@ public final class CommitStage {
         List.of(
             new BatchPlan.Stage(createPreparedCatalog(false, canListElements), List.of()),
             new BatchPlan.Stage(
-                createPreparedCatalog(true, canListElements), List.of(), !writtenTableIds.isEmpty()));
+                createPreparedCatalog(true, canListElements),
+                List.of(),
+                !writtenTableIds.isEmpty()));
     return BatchPlan.create(
         staged, staged.shared(), stages, raiseEpochs(listPublishedCatalogs()), List.of());
   }

@@ -2,10 +2,8 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.state.Effect;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -20,14 +18,16 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /**
- * Interleaves a {@link RandomMigration} or a {@link RandomRelatedMigration} with its writers at the boundaries of its statements. The
- * sessions that commit must get the results and leave the rows of some serial order.
+ * Interleaves a {@link RandomMigration} or a {@link RandomRelatedMigration} with its writers at the
+ * boundaries of its statements. The sessions that commit must get the results and leave the rows of
+ * some serial order.
  *
  * <p>The system properties {@code kindb.firstSeed} and {@code kindb.seedCount} select other seeds.
  */
@@ -63,7 +63,8 @@ class MigrationInterleavingTest {
     checkSeeds(
         random -> {
           var migration = new RandomMigration(random);
-          return createWorkload(migration::generateBackfillBlock, migration::generateTwoTableWriter);
+          return createWorkload(
+              migration::generateBackfillBlock, migration::generateTwoTableWriter);
         });
   }
 

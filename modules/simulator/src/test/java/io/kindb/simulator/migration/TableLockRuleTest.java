@@ -2,12 +2,12 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.testing.ExpectedFailure;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,18 +3,18 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A role's open transactions and statements beside changes of its privileges and their objects. */
 class PrivilegeChangeTest extends TwoClientTestBase {
@@ -56,10 +56,11 @@ class PrivilegeChangeTest extends TwoClientTestBase {
     assertThat(reporter.rows.toString()).doesNotContain("hidden");
   }
 
-  @Test
-  void retainedCatalogKeepsTheGrantOfARenamedTable() {
+  @ParameterizedTest
+  @ValueSource(strings = {"RENAME TO boards", "ADD token uuid DEFAULT gen_random_uuid()"})
+  void retainedCatalogKeepsTheGrantOfAnAlteredTable(String change) {
     retainCatalog(reporter);
-    client.query("ALTER TABLE projects RENAME TO boards");
+    client.query("ALTER TABLE projects " + change);
 
     assertThat(reporter.queryValue("SELECT count(*) FROM projects")).isEqualTo("16");
   }

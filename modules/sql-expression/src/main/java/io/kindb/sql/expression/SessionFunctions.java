@@ -8,7 +8,6 @@ import static io.kindb.sql.type.SqlType.NAME_ARRAY;
 import static io.kindb.sql.type.SqlType.REGTYPE;
 import static io.kindb.sql.type.SqlType.TEXT;
 
-import java.util.Objects;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -17,6 +16,7 @@ import io.kindb.sql.type.ObjectReference;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The functions that describe the session and its settings. */
 final class SessionFunctions {

@@ -123,7 +123,9 @@ public final class DdlExecutor {
                 .then(_ -> boundsCheck.checkCounters()));
   }
 
-  /** Throws the error that {@code statement} would have under {@code catalog}, without any effect. */
+  /**
+   * Throws the error that {@code statement} would have under {@code catalog}, without any effect.
+   */
   public void checkStatement(DdlStatement statement, EvaluationContext context, Catalog catalog) {
     bindCommand(
         statement.command(), new CatalogDraft(catalog, context.getNameScope(), _ -> {}), context);

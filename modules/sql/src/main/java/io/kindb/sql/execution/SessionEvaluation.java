@@ -1,11 +1,11 @@
 package io.kindb.sql.execution;
 
-import io.kindb.sql.role.Privileges;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.OutputStyle;
 import java.time.ZoneId;
 import java.util.List;

@@ -49,9 +49,7 @@ public final class GrantRenames {
         .filter(Table::isVisible)
         .forEach(
             table ->
-                namesById.put(
-                    table.streamProperties().id(),
-                    new RelationName(table.namespace(), table.name())));
+                namesById.put(table.getOid(), new RelationName(table.namespace(), table.name())));
     catalog
         .sequences()
         .forEach(

@@ -69,7 +69,8 @@ public final class Privileges {
             "a SECURITY DEFINER function whose result depends on its owner's privileges")
         .withField(SqlException.Field.DETAIL, "The function needs " + operation + ".")
         .withField(
-            SqlException.Field.HINT, "Declare it SECURITY INVOKER, and give its callers that privilege.");
+            SqlException.Field.HINT,
+            "Declare it SECURITY INVOKER, and give its callers that privilege.");
   }
 
   /** Returns the privilege that membership in a built-in role gives, or null for another name. */

@@ -28,7 +28,8 @@ final class CommittingElements {
         catalog.streamObjects(Routine.class).anyMatch(routine -> ids.contains(routine.id()));
     boolean replacesView =
         catalog.streamObjects(View.class).anyMatch(view -> ids.contains(view.id()));
-    if ((replacesRoutine && plan.routines() != null) || (replacesView && namesView(plan, catalog))) {
+    if ((replacesRoutine && plan.routines() != null)
+        || (replacesView && namesView(plan, catalog))) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
   }

@@ -1,20 +1,19 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.Role;
-import io.kindb.sql.ast.DdlCommand;
-import io.kindb.sql.ddl.DdlExecutor;
-import io.kindb.sql.execution.SessionEvaluation;
-import io.kindb.transaction.RowAccess;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ddl.DdlExecutor;
+import io.kindb.sql.execution.SessionEvaluation;
+import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementSettings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 
 /**
  * The changes that a role without the right to run DDL makes to its own password and settings in

@@ -2,19 +2,19 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.runtime.Promise;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
 import io.kindb.sql.role.DatabaseAccess;
 import io.kindb.sql.role.Privileges;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

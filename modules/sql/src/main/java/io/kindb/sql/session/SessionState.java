@@ -2,7 +2,6 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.runtime.Unit;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.Grant;
@@ -16,6 +15,7 @@ import io.kindb.control.stream.ReplicationSlot;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.Statement;
@@ -356,7 +356,11 @@ final class SessionState implements SessionContext {
   }
 
   private static void checkSequenceGrants(
-      Privileges privileges, Sequence sequence, Catalog catalog, boolean isNextValue, String operation) {
+      Privileges privileges,
+      Sequence sequence,
+      Catalog catalog,
+      boolean isNextValue,
+      String operation) {
     if (privileges.hasPrivilege(Role.Privilege.WRITE_DATA)
         || privileges.hasGrant(
             new Grant(sequence.namespace(), sequence.name(), Grant.Kind.UPDATE), catalog)) {

@@ -1,19 +1,19 @@
 package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.CopyMark;
-import java.util.Set;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the violation of a constraint that writers enforce although it is not public. Such a
- * constraint may never commit, so the writer waits for the outcome instead of reporting it. So
- * does a statement whose error a committing block may have outdated (I18).
+ * constraint may never commit, so the writer waits for the outcome instead of reporting it. So does
+ * a statement whose error a committing block may have outdated (I18).
  */
 public final class PendingConstraints {
   /** Invalid data, constraints, schema names, and other names and privileges. */

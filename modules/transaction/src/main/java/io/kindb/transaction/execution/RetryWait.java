@@ -1,8 +1,8 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.catalog.Schema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetrySchedule;
 import io.kindb.kvclient.lock.LockSettings;
