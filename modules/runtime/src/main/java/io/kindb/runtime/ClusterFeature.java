@@ -15,6 +15,9 @@ public enum ClusterFeature {
   /** A backup's retention can be omitted, and its stop can be cancelled or forced. */
   BACKUP_COMMAND_OPTIONS(6),
 
+  /** A list of deletes omits the roots that exceed its size, which are then read in pages. */
+  BOUNDED_DELETE_LISTS(6),
+
   /** A reader of a change log can decline a page that exceeds its size. */
   BOUNDED_LOG_PAGES(6),
 

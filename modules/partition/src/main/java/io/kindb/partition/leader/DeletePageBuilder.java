@@ -46,9 +46,10 @@ public final class DeletePageBuilder {
               leadership.nextTimestamp(),
               commitPageId,
               roleId,
-              index == 0 ? roots : List.of(),
+              new ArrayList<>(1),
               new ArrayList<>(),
               new ArrayList<>(0));
+      int startIndex = index;
       int endIndex = Math.min(changes.size(), index + DeletePage.MAX_CHANGE_COUNT);
       for (int byteCount = 0; index < endIndex && byteCount < DeletePage.MAX_BYTES; index++) {
         byteCount += changes.get(index).computeSizeBytes();
@@ -57,6 +58,9 @@ public final class DeletePageBuilder {
           case DeletePage.NulledReference reference -> page.references().add(reference);
         }
       }
+      // A root is also a change, so this bounds the size of each page.
+      int rootEndIndex = index == changes.size() ? roots.size() : Math.min(index, roots.size());
+      page.roots().addAll(roots.subList(Math.min(startIndex, rootEndIndex), rootEndIndex));
       pages.add(DeleteLog.EncodedPage.encodePage(version, deleteId, page));
     }
     return pages;

@@ -29,6 +29,11 @@ public record DeleteSummary(
         page.references().size());
   }
 
+  /** Returns the same sums with other roots, which the role {@code newRoleId} has deleted. */
+  public DeleteSummary withRoots(int newRoleId, List<DeletePage.Root> newRoots) {
+    return new DeleteSummary(deleteId, newRoleId, newRoots, tableIds, rowCount, referenceCount);
+  }
+
   /** {@code parts} is not empty, and belongs to one delete. */
   public static DeleteSummary mergeParts(List<DeleteSummary> parts) {
     if (parts.size() == 1) {

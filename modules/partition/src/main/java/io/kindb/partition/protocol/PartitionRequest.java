@@ -646,10 +646,12 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
   /**
    * Summarizes the retained deletes up to {@code maxId}, from the newest. The response ends after
    * about {@code maxBytes}, and has at least one.
+   *
+   * @param limitsRoots whether a summary has no roots if those alone exceed {@code maxBytes}
    */
   @Tag(100)
   @Since(5)
-  record ListDeletes(TransactionId maxId, int maxBytes)
+  record ListDeletes(TransactionId maxId, int maxBytes, @Since(6) boolean limitsRoots)
       implements PartitionRequest<PartitionResponse.Deletes> {}
 
   /**

@@ -320,11 +320,17 @@ public sealed interface PartitionResponse {
   record Changes(List<CommittedChange> changes, long resolvedTimestamp, boolean hasMore)
       implements ChangesResponse {}
 
-  /** The partition has all pages of the deletes whose ids are at least {@code startTimestamp}. */
+  /**
+   * The partition has all pages of the deletes whose ids are at least {@code startTimestamp}.
+   *
+   * @param omittedRoots one for each of {@code deletes} that lacks its roots
+   */
   @Tag(100)
   @Since(5)
-  record Deletes(long startTimestamp, List<DeleteSummary> deletes, boolean hasMore)
+  record Deletes(long startTimestamp, List<DeleteSummary> deletes, boolean hasMore, @Since(6) List<OmittedRoots> omittedRoots)
       implements PartitionResponse {}
+
+  record OmittedRoots(TransactionId deleteId, int rootCount) {}
 
   /** Has no page if the delete {@code isExpired}. */
   @Tag(101)

@@ -1,5 +1,6 @@
 package io.kindb.transaction.undo;
 
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.DeleteSummary;
@@ -64,7 +65,8 @@ final class RetainedDelete implements DeleteSource {
   }
 
   private Promise<Unit> readSummary(int partitionId) {
-    return sendRequest(partitionId, new PartitionRequest.ListDeletes(id, /* maxBytes= */ 0))
+    boolean limitsRoots = gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_DELETE_LISTS);
+    return sendRequest(partitionId, new PartitionRequest.ListDeletes(id, /* maxBytes= */ 0, limitsRoots))
         .map(
             response -> {
               isExpired |= id.timestamp() < response.startTimestamp();

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a partition's {@link DeleteLog} at its retention, and answers the requests for it. */
 public final class DeleteLogHandler {
-  private static final int BYTES_PER_SUMMARY = 64;
+  /** These estimate the heap of a decoded response. */
+  private static final int BYTES_PER_SUMMARY = 256;
+
+  private static final int BYTES_PER_ROOT = 40;
 
   private final Leadership leadership;
   private final DeleteLog log;
@@ -112,7 +115,7 @@ public final class DeleteLogHandler {
 
   private PartitionResponse summarizeDeletes(
       StorageReader storage, long start, PartitionRequest.ListDeletes request) {
-    var summaries = new SummaryCollector(request.maxBytes());
+    var summaries = new SummaryCollector(request);
     byte[] startKey = DeleteLog.createStartKey(partitionId, start);
     byte[] endKey = DeleteLog.createKey(partitionId, request.maxId(), Long.MAX_VALUE);
     if (Bytes.ORDER.compare(startKey, endKey) < 0) {
@@ -123,7 +126,7 @@ public final class DeleteLogHandler {
           (key, value) -> summaries.addPage(DeleteLog.readPage(key, value)));
     }
     summaries.finishDelete();
-    return new PartitionResponse.Deletes(start, summaries.deletes, summaries.hasMore);
+    return new PartitionResponse.Deletes(start, summaries.deletes, summaries.hasMore, summaries.omittedRoots);
   }
 
   private PartitionResponse selectPages(
@@ -160,13 +163,16 @@ public final class DeleteLogHandler {
   /** Receives the pages of each delete consecutively. */
   private final class SummaryCollector {
     final List<DeleteSummary> deletes = new ArrayList<>();
+    final List<PartitionResponse.OmittedRoots> omittedRoots = new ArrayList<>(0);
     boolean hasMore;
 
+    private final long maxRootBytes;
     private @Nullable PageSums sums;
     private long remainingBytes;
 
-    SummaryCollector(int maxBytes) {
-      remainingBytes = maxBytes;
+    SummaryCollector(PartitionRequest.ListDeletes request) {
+      remainingBytes = request.maxBytes();
+      maxRootBytes = request.limitsRoots() ? request.maxBytes() : Long.MAX_VALUE;
     }
 
     /** Returns false if the response is complete without {@code encoded}. */
@@ -179,18 +185,28 @@ public final class DeleteLogHandler {
         }
         sums = new PageSums(encoded.deleteId());
       }
-      DeletePage page = encoded.decodePage(version);
-      sums.addPage(page);
+      sums.addPage(encoded.decodePage(version));
       remainingBytes -= BYTES_PER_SUMMARY;
-      page.roots().forEach(root -> remainingBytes -= root.primaryKeyValues().length);
       return true;
     }
 
     void finishDelete() {
       if (sums != null) {
-        sums.computeSummary().ifPresent(deletes::add);
+        sums.computeSummary().ifPresent(this::addSummary);
       }
       sums = null;
+    }
+
+    private void addSummary(DeleteSummary summary) {
+      long rootBytes =
+          summary.roots().stream().mapToLong(root -> BYTES_PER_ROOT + root.primaryKeyValues().length).sum();
+      if (rootBytes > maxRootBytes) {
+        omittedRoots.add(new PartitionResponse.OmittedRoots(summary.deleteId(), summary.roots().size()));
+        deletes.add(summary.withRoots(summary.roleId(), List.of()));
+      } else {
+        remainingBytes -= rootBytes;
+        deletes.add(summary);
+      }
     }
   }
 }
