@@ -193,21 +193,26 @@ public final class IndexSchema {
   }
 
   /**
-   * Returns the bytes that the expressions of {@code indexes} read for {@code rowValues}. An index
-   * that is not a GIN index counts only above {@link #MAX_INLINE_WORK}, since it has one entry.
+   * Returns the bytes that the index's expressions read for {@code rowValues}. An index that is not
+   * a GIN index counts only above {@link #MAX_INLINE_WORK}, since it has one entry.
    */
+  public long estimateKeyWork(@Nullable Object[] rowValues) {
+    if (computedKey == null) {
+      return 0;
+    }
+    long byteCount = 0;
+    for (int columnId : index.columnIds()) {
+      byteCount += HeapSizes.estimateValueBytes(rowValues[columnId]);
+    }
+    return index.isInverted() || byteCount > MAX_INLINE_WORK ? byteCount : 0;
+  }
+
+  /** Returns the sum for {@code indexes}, or 0 for an absent row. */
   public static long estimateKeyWork(
       List<IndexSchema> indexes, @Nullable Object @Nullable [] rowValues) {
     long work = 0;
     for (int position = 0; position < indexes.size() && rowValues != null; position++) {
-      IndexSchema index = indexes.get(position);
-      if (index.computedKey != null) {
-        long byteCount = 0;
-        for (int columnId : index.index.columnIds()) {
-          byteCount += HeapSizes.estimateValueBytes(rowValues[columnId]);
-        }
-        work += index.index.isInverted() || byteCount > MAX_INLINE_WORK ? byteCount : 0;
-      }
+      work += indexes.get(position).estimateKeyWork(rowValues);
     }
     return work;
   }

@@ -189,8 +189,14 @@ public final class TableSchema {
 
   /** Returns a new row. Its primary-key columns must not be null. */
   public Row createRow(@Nullable Object[] values, long stamp) {
-    byte[] key = requireNonNull(primaryKeyCodec.encodeRow(values), "null in a primary key");
+    Row row = createUncheckedRow(values, stamp);
     checkIndexValues(values);
+    return row;
+  }
+
+  /** As {@link #createRow}, for a caller that calls {@link #checkIndexValues} itself. */
+  public Row createUncheckedRow(@Nullable Object[] values, long stamp) {
+    byte[] key = requireNonNull(primaryKeyCodec.encodeRow(values), "null in a primary key");
     return new Row(key, 0, stamp, stamp, Row.NO_STAMPS, values);
   }
 
@@ -224,6 +230,11 @@ public final class TableSchema {
       }
     }
     return new Row(row.key(), 0, keyStamp, row.creationStamp(), stamps, values);
+  }
+
+  /** Returns the {@linkplain IndexSchema#estimateKeyWork work} of all indexes. */
+  public long estimateKeyWork(@Nullable Row row) {
+    return hasComputedKey && row != null ? IndexSchema.estimateKeyWork(indexes, row.values()) : 0;
   }
 
   /**

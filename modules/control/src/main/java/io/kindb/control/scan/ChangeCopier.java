@@ -8,6 +8,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
@@ -19,6 +20,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.transaction.RowEvaluator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -43,6 +45,9 @@ final class ChangeCopier implements PageProcessor {
   private record Change(
       Condition condition, Write write, List<byte[]> addedKeys, List<byte[]> removedKeys) {}
 
+  /** A change whose entries are still unknown. */
+  private record Difference(Write write, @Nullable Row oldCopy, @Nullable Row newCopy) {}
+
   /** The buffer is sorted in one turn of the event loop. */
   private static final int MAX_BUFFER_BYTES = 2 << 20;
 
@@ -57,6 +62,7 @@ final class ChangeCopier implements PageProcessor {
   private final Consumer<Row> rowCheck;
   private final RandomGenerator random;
   private final NavigableMap<byte[], Change> changesByKey = new TreeMap<>(Bytes.ORDER);
+  private final List<Difference> differences = new ArrayList<>();
   private long bufferedBytes;
 
   ChangeCopier(
@@ -129,7 +135,8 @@ final class ChangeCopier implements PageProcessor {
                                           sourceKeys.get(index),
                                           sources.values().get(index)),
                                       decodeRow(target, copyKeys.get(index), copy.value()),
-                                      sequenceValues.get(index))))
+                                      sequenceValues.get(index)),
+                              () -> computeChanges(this::bufferChange)))
                   .map(_ -> copyKeys.size());
             });
   }
@@ -137,35 +144,57 @@ final class ChangeCopier implements PageProcessor {
   private void compareRow(
       @Nullable Row sourceRow, @Nullable Row oldCopy, List<Long> sequenceValues) {
     if (sourceRow != null) {
-      bufferChange(createReplacement(sourceRow, oldCopy, sequenceValues));
+      differences.add(createReplacement(sourceRow, oldCopy, sequenceValues));
     } else if (oldCopy != null) {
-      bufferChange(createRemoval(oldCopy));
+      differences.add(createRemoval(oldCopy));
     }
   }
 
-  private Change createReplacement(
+  private Difference createReplacement(
       Row sourceRow, @Nullable Row oldCopy, List<Long> sequenceValues) {
     @Nullable Object[] values = converter.convertValues(sourceRow, sequenceValues);
     long stamp = Row.generateStamp(random);
     Row copy =
         oldCopy == null
-            ? target.createRow(values, stamp)
-            : target.updateRow(oldCopy, values, stamp);
+            ? target.createUncheckedRow(values, stamp)
+            : target.updateRowWithoutLimits(oldCopy, values, stamp);
     rowCheck.accept(copy);
-    List<byte[]> oldKeys = oldCopy == null ? List.of() : listEntryKeys(oldCopy);
-    List<byte[]> newKeys = listEntryKeys(copy);
-    return new Change(
-        oldCopy == null
-            ? new Condition.RowAbsent(copy.key(), LockMode.EXCLUSIVE)
-            : requireVersion(oldCopy),
-        converter.encodeCopy(copy, sourceRow.creationStamp()),
-        subtractKeys(newKeys, oldKeys),
-        subtractKeys(oldKeys, newKeys));
+    return new Difference(converter.encodeCopy(copy, sourceRow.creationStamp()), oldCopy, copy);
   }
 
-  private Change createRemoval(Row copy) {
+  private static Difference createRemoval(Row copy) {
+    return new Difference(new Write.RemoveRow(copy.key()), copy, null);
+  }
+
+  /** Passes the change of each collected difference to {@code consumer}. */
+  private Promise<Unit> computeChanges(Consumer<Change> consumer) {
+    List<Difference> collected = List.copyOf(differences);
+    differences.clear();
+    return IndexWork.forEach(
+        access.getLoop(),
+        collected,
+        difference ->
+            target.estimateKeyWork(difference.oldCopy) + target.estimateKeyWork(difference.newCopy),
+        this::computeChange,
+        (_, change) -> consumer.accept(change));
+  }
+
+  private Change computeChange(Difference difference) {
+    Row oldCopy = difference.oldCopy;
+    Row newCopy = difference.newCopy;
+    if (newCopy != null
+        && (oldCopy == null || !Arrays.equals(oldCopy.columnStamps(), newCopy.columnStamps()))) {
+      target.checkIndexValues(newCopy.values());
+    }
+    List<byte[]> oldKeys = listEntryKeys(oldCopy);
+    List<byte[]> newKeys = listEntryKeys(newCopy);
     return new Change(
-        requireVersion(copy), new Write.RemoveRow(copy.key()), List.of(), listEntryKeys(copy));
+        oldCopy == null
+            ? new Condition.RowAbsent(difference.write.key(), LockMode.EXCLUSIVE)
+            : requireVersion(oldCopy),
+        difference.write,
+        subtractKeys(newKeys, oldKeys),
+        subtractKeys(oldKeys, newKeys));
   }
 
   private void bufferChange(Change change) {
@@ -205,10 +234,11 @@ final class ChangeCopier implements PageProcessor {
                                         copies.keys().get(index),
                                         copies.values().get(index));
                                 if (copy != null && sourceRow.value() == null) {
-                                  removals.add(createRemoval(copy));
+                                  differences.add(createRemoval(copy));
                                   changesByKey.remove(copy.key());
                                 }
-                              })
+                              },
+                              () -> computeChanges(removals::add))
                           .then(_ -> writeChanges(removals))
                           .map(_ -> copies.hasMore());
                     }));
@@ -233,7 +263,7 @@ final class ChangeCopier implements PageProcessor {
                     : Promise.failed(new UnreachableException("another task has changed a copy")));
   }
 
-  private List<byte[]> listEntryKeys(Row copy) {
+  private List<byte[]> listEntryKeys(@Nullable Row copy) {
     var entryKeys = new ArrayList<byte[]>();
     for (IndexSchema index : target.getIndexes()) {
       entryKeys.addAll(index.computeEntryKeys(copy));

@@ -200,13 +200,21 @@ final class PartitionAccess {
    * visitor}. Large rows arrive a few at a time.
    */
   Promise<Unit> visitRows(List<byte[]> keys, ObjIntConsumer<StoredRow> visitor) {
+    return visitRows(keys, visitor, Promise::done);
+  }
+
+  /** Also awaits {@code responseHandler} after the rows of each response. */
+  Promise<Unit> visitRows(
+      List<byte[]> keys,
+      ObjIntConsumer<StoredRow> visitor,
+      Supplier<Promise<Unit>> responseHandler) {
     int[] visitedCount = {0};
     return Promise.repeatWhile(
         () ->
             visitedCount[0] == keys.size()
                 ? Promise.of(false)
                 : getFirstRows(keys.subList(visitedCount[0], keys.size()), responseBytes)
-                    .map(
+                    .then(
                         rows -> {
                           for (int index = 0; index < rows.values().size(); index++) {
                             boolean tombstone =
@@ -215,7 +223,7 @@ final class PartitionAccess {
                                 new StoredRow(rows.values().get(index), tombstone),
                                 visitedCount[0]++);
                           }
-                          return true;
+                          return responseHandler.get().map(_ -> true);
                         }));
   }
 

@@ -13,6 +13,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.partition.protocol.Write.PutRow;
 import io.kindb.runtime.Bytes;
@@ -45,6 +46,8 @@ import org.slf4j.LoggerFactory;
 final class RowCopier implements PageProcessor {
   /** The copies of the first {@code rowCount} rows of a page. Only a repair omits some. */
   private record PageCopies(List<PutRow> copies, int rowCount) {}
+
+  private record UncheckedCopy(Row row, PutRow put) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RowCopier.class);
 
@@ -88,7 +91,7 @@ final class RowCopier implements PageProcessor {
             page ->
                 converter
                     .drawSequenceValues(page.keys().size())
-                    .map(sequenceValues -> convertRows(page, sequenceValues))
+                    .then(sequenceValues -> convertRows(page, sequenceValues))
                     .then(
                         converted ->
                             selectFirstConversions(page, converted.copies())
@@ -112,8 +115,8 @@ final class RowCopier implements PageProcessor {
         batch -> access.insertAbsentRows(batch, this::checkSameSource));
   }
 
-  private PageCopies convertRows(Page page, List<List<Long>> sequenceValues) {
-    var copies = new ArrayList<PutRow>();
+  private Promise<PageCopies> convertRows(Page page, List<List<Long>> sequenceValues) {
+    var copies = new ArrayList<UncheckedCopy>();
     long sizeBytes = 0;
     int index = 0;
     for (; index < page.keys().size() && sizeBytes < PartitionAccess.MAX_OUTPUT_BYTES; index++) {
@@ -123,12 +126,30 @@ final class RowCopier implements PageProcessor {
         copies.add(
             createCopy(
                 key, row.creationStamp(), converter.convertValues(row, sequenceValues.get(index))));
-        sizeBytes += copies.getLast().key().length + copies.getLast().payload().length;
+        sizeBytes += copies.getLast().put.key().length + copies.getLast().put.payload().length;
       } catch (SqlException violation) {
         handleViolation(violation);
       }
     }
-    return new PageCopies(copies, index);
+    var checked = new PageCopies(new ArrayList<>(), index);
+    return IndexWork.forEach(
+            access.getLoop(),
+            copies,
+            copy -> target.estimateKeyWork(copy.row),
+            this::findIndexViolation,
+            (copy, violation) ->
+                violation.ifPresentOrElse(
+                    this::handleViolation, () -> checked.copies.add(copy.put)))
+        .map(_ -> checked);
+  }
+
+  private Optional<SqlException> findIndexViolation(UncheckedCopy copy) {
+    try {
+      target.checkIndexValues(copy.row.values());
+      return Optional.empty();
+    } catch (SqlException violation) {
+      return Optional.of(violation);
+    }
   }
 
   private void handleViolation(SqlException violation) {
@@ -141,13 +162,14 @@ final class RowCopier implements PageProcessor {
         violation.getMessage());
   }
 
-  private PutRow createCopy(byte[] sourceKey, long sourceStamp, @Nullable Object[] values) {
+  private UncheckedCopy createCopy(byte[] sourceKey, long sourceStamp, @Nullable Object[] values) {
     for (int columnId : target.getTable().primaryKeyColumnIds()) {
       if (values[columnId] == null) {
         throw violations.createNullValueError(columnId, values);
       }
     }
-    return converter.encodeCopy(target.createRow(values, Row.deriveStamp(sourceKey)), sourceStamp);
+    Row row = target.createUncheckedRow(values, Row.deriveStamp(sourceKey));
+    return new UncheckedCopy(row, converter.encodeCopy(row, sourceStamp));
   }
 
   /** Replaces each copy with the one that an earlier attempt has stored, if there is one. */
@@ -169,7 +191,7 @@ final class RowCopier implements PageProcessor {
               int index = requireNonNull(indexesByKey.get(scratchRow.key()));
               Row first = target.getRowCodec().decodeRow(scratchRow.key(), storedValue);
               copies.set(
-                  index, createCopy(page.keys().get(index), first.keyStamp(), first.values()));
+                  index, createCopy(page.keys().get(index), first.keyStamp(), first.values()).put);
             })
         .map(_ -> copies);
   }

@@ -2,6 +2,8 @@ package io.kindb.partition.leader;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
@@ -61,6 +63,8 @@ public final class PendingMutation {
   /** Not replicated, so an inherited transaction has none. */
   private @Nullable Map<byte[], RowMove> movesByKey;
 
+  private @Nullable EntryKeyLoader entryKeyLoader;
+  private boolean hasLoadedEntries;
   private long rowBytes;
   private long writtenBytes;
   private Mutation mutation;
@@ -100,15 +104,53 @@ public final class PendingMutation {
   }
 
   public boolean hasMisses() {
-    return reader.hasMisses();
+    return reader.hasMisses() || hasEntryMisses();
+  }
+
+  /** Returns whether the evaluation lacks entries that a worker thread must compute. */
+  public boolean hasEntryMisses() {
+    return entryKeyLoader != null && entryKeyLoader.hasMisses();
+  }
+
+  /** Returns whether the evaluation has needed a worker thread for entries, so that it is slow. */
+  public boolean hasLoadedEntries() {
+    return hasLoadedEntries;
+  }
+
+  /**
+   * Returns the entries of a stored row. The result is void if the evaluation {@link #hasMisses}.
+   */
+  public List<byte[]> getEntryKeys(IndexSchema index, Row row) {
+    long work = index.estimateKeyWork(row.values());
+    if (work == 0) {
+      return index.computeEntryKeys(row);
+    }
+    if (entryKeyLoader == null) {
+      entryKeyLoader = new EntryKeyLoader();
+    }
+    return entryKeyLoader.getEntryKeys(index, row, work);
   }
 
   /**
    * Discards the evaluation, and completes when it can be repeated with the data that it missed.
    */
   public Promise<Unit> loadMisses() {
+    EntryKeyLoader loader = entryKeyLoader;
+    hasLoadedEntries |= hasEntryMisses();
     discardEvaluation();
-    return reader.loadMisses();
+    if (loader == null) {
+      return reader.loadMisses();
+    }
+    return loader
+        .loadMisses(leadership.context.loop())
+        .then(
+            _ -> {
+              entryKeyLoader = loader;
+              writtenBytes = loader.getLoadedBytes();
+              return reader.hasMisses() && leadership.isActive()
+                  ? reader.loadMisses()
+                  : Promise.done();
+            });
   }
 
   /** Returns a locked row's stored value, which is kept as its before-image. */
@@ -292,7 +334,10 @@ public final class PendingMutation {
   /** Makes reads at or after {@code timestamp} wait for this mutation. */
   public void publish(long timestamp) {
     checkInvariant(
-        !reader.hasMisses(), "a mutation was evaluated with missCount=%d", reader.getMissCount());
+        !hasMisses(),
+        "a mutation was evaluated with misses, missCount=%d of them on the disk",
+        reader.getMissCount());
+    entryKeyLoader = null;
     voteTimestamp = timestamp;
     if (!hasAllReplacedRows) {
       for (Write write : mutation.writes()) {
@@ -376,6 +421,7 @@ public final class PendingMutation {
   /** Drops the rows and the mutation, which must not be published. */
   public void discardEvaluation() {
     mutation = Mutation.createEmpty();
+    entryKeyLoader = null;
     rowsByKey.clear();
     rowBytes = 0;
     writtenBytes = 0;

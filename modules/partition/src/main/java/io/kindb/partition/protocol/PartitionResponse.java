@@ -327,7 +327,11 @@ public sealed interface PartitionResponse {
    */
   @Tag(100)
   @Since(5)
-  record Deletes(long startTimestamp, List<DeleteSummary> deletes, boolean hasMore, @Since(6) List<OmittedRoots> omittedRoots)
+  record Deletes(
+      long startTimestamp,
+      List<DeleteSummary> deletes,
+      boolean hasMore,
+      @Since(6) List<OmittedRoots> omittedRoots)
       implements PartitionResponse {}
 
   record OmittedRoots(TransactionId deleteId, int rootCount) {}

@@ -31,6 +31,7 @@ public final class SimulatedProcess implements NodeContext {
   private final List<Runnable> tasksOnResume = new ArrayList<>();
   private boolean running = true;
   private boolean paused;
+  private long finishedBlockingCount;
   private boolean started;
 
   SimulatedProcess(
@@ -166,7 +167,13 @@ public final class SimulatedProcess implements NodeContext {
                 () -> {
                   unfinishedBlockingWork.remove(work);
                   work.run();
+                  finishedBlockingCount++;
                 }));
+  }
+
+  /** Tells a test which events stand for the work of another thread than an event loop. */
+  public long getFinishedBlockingCount() {
+    return finishedBlockingCount;
   }
 
   void setPaused(boolean newPaused) {

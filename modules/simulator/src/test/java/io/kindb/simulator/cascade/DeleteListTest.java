@@ -2,7 +2,6 @@ package io.kindb.simulator.cascade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -24,7 +23,9 @@ class DeleteListTest {
   void rootsArriveAPageAtATime() {
     var cluster = SimulatedCluster.start(1, 3, 8);
     SimulatedConnection client = deleteRows(cluster);
-    cluster.getSimulation().addCallObserver((_, _, _, response) -> response.onValue(this::countRoots));
+    cluster
+        .getSimulation()
+        .addCallObserver((_, _, _, response) -> response.onValue(this::countRoots));
 
     assertThat(client.query(SUMS)).hasToString(EXPECTED_SUMS);
 
@@ -40,10 +41,12 @@ class DeleteListTest {
 
   private static SimulatedConnection deleteRows(SimulatedCluster cluster) {
     SimulatedConnection client = cluster.connect(0);
-    client.query("CREATE TABLE files (workspace_id int, path text, PRIMARY KEY (workspace_id, path))");
+    client.query(
+        "CREATE TABLE files (workspace_id int, path text, PRIMARY KEY (workspace_id, path))");
     for (int id = 1; id <= 4; id++) {
       client.query(
-          "INSERT INTO files SELECT %d, repeat('directory/', 20) || n FROM generate_series(1, 3000) n".formatted(id));
+          "INSERT INTO files SELECT %d, repeat('directory/', 20) || n FROM generate_series(1, 3000) n"
+              .formatted(id));
     }
     cluster.getSimulation().runFor(2_000);
     client.query("DELETE FROM files WHERE workspace_id = 1");

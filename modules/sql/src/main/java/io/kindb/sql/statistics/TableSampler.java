@@ -102,9 +102,7 @@ final class TableSampler {
             _ ->
                 IndexWork.computeResult(
                     loop,
-                    IndexWork.sumWork(
-                        List.copyOf(rowsByKey.values()),
-                        row -> IndexSchema.estimateKeyWork(table.getIndexes(), row.values())),
+                    IndexWork.sumWork(List.copyOf(rowsByKey.values()), table::estimateKeyWork),
                     this::sumSampledBytes))
         .map(
             sizes -> {

@@ -37,6 +37,25 @@ public sealed interface RowWrite {
           table, oldRow, row, table.getRowCodec().encodeBackfilledPayload(row, backfillStamp));
     }
 
+    /** Returns this write, or throws as {@link TableSchema#checkIndexValues}. Thread-safe. */
+    public Put checkIndexValues() {
+      if (changesIndexedColumn()) {
+        table.checkIndexValues(row.values());
+      }
+      return this;
+    }
+
+    /** Returns the work of {@link #checkIndexValues}. */
+    public long estimateKeyWork() {
+      return changesIndexedColumn() ? table.estimateKeyWork(row) : 0;
+    }
+
+    private boolean changesIndexedColumn() {
+      return oldRow == null
+          || !Arrays.equals(oldRow.key(), row.key())
+          || !Arrays.equals(oldRow.columnStamps(), row.columnStamps());
+    }
+
     public boolean changesPrimaryKey() {
       return oldRow != null && oldRow.creationStamp() != row.creationStamp();
     }
@@ -68,12 +87,24 @@ public sealed interface RowWrite {
 
   static Put createInsertOfAnySize(
       TableSchema table, @Nullable Object[] values, RandomGenerator random) {
-    Row row = table.createRow(values, Row.generateStamp(random));
+    return createUncheckedInsertOfAnySize(table, values, random).checkIndexValues();
+  }
+
+  /** The caller must call {@link Put#checkIndexValues}. */
+  static Put createUncheckedInsertOfAnySize(
+      TableSchema table, @Nullable Object[] values, RandomGenerator random) {
+    Row row = table.createUncheckedRow(values, Row.generateStamp(random));
     return new Put(table, null, row, table.getRowCodec().encodePayloadWithoutLimit(row));
   }
 
   /** Returns the write that gives {@code oldRow}, or else a new row, these values. */
   static Put createPut(
+      TableSchema table, @Nullable Row oldRow, @Nullable Object[] values, RandomGenerator random) {
+    return createUncheckedPut(table, oldRow, values, random).checkIndexValues();
+  }
+
+  /** The caller must call {@link Put#checkIndexValues}. */
+  static Put createUncheckedPut(
       TableSchema table, @Nullable Row oldRow, @Nullable Object[] values, RandomGenerator random) {
     KeyCodec keyCodec = table.getPrimaryKeyCodec();
     long stamp = Row.generateStamp(random);
@@ -81,8 +112,9 @@ public sealed interface RowWrite {
         oldRow != null
                 && Arrays.equals(
                     oldRow.key(), keyCodec.encodePrefix(keyCodec.extractValues(values)))
-            ? table.updateRow(oldRow, values, stamp)
-            : table.createRow(values, oldRow == null ? stamp : oldRow.computeMovedStamp(stamp));
+            ? table.updateRowWithoutLimits(oldRow, values, stamp)
+            : table.createUncheckedRow(
+                values, oldRow == null ? stamp : oldRow.computeMovedStamp(stamp));
     return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));
   }
 }

@@ -210,11 +210,8 @@ final class EditedRows {
   }
 
   private static long estimateKeyWork(Slot slot) {
-    List<IndexSchema> indexes = slot.table.getIndexes();
-    return IndexSchema.estimateKeyWork(indexes, slot.values)
-        + (slot.storedRow == null
-            ? 0
-            : IndexSchema.estimateKeyWork(indexes, slot.storedRow.values()));
+    return IndexSchema.estimateKeyWork(slot.table.getIndexes(), slot.values)
+        + slot.table.estimateKeyWork(slot.storedRow);
   }
 
   private static SlotWrites computeWrites(Slot slot, RandomGenerator random) {

@@ -88,12 +88,8 @@ public final class RowConditions {
     RowChange change = delta.change();
     return change.kind().createsTombstone() || hasSameEntries(change.base(), change.row())
         ? 0
-        : estimateKeyWork(delta.table(), change.base())
-            + estimateKeyWork(delta.table(), change.row());
-  }
-
-  private static long estimateKeyWork(TableSchema table, @Nullable Row row) {
-    return row == null ? 0 : IndexSchema.estimateKeyWork(table.getIndexes(), row.values());
+        : delta.table().estimateKeyWork(change.base())
+            + delta.table().estimateKeyWork(change.row());
   }
 
   /**

@@ -92,6 +92,15 @@ final class RequestedWrites {
   }
 
   void addWrite(RowWrite write) {
+    addWrite(write, /* allowsPlan= */ true);
+  }
+
+  /** Ends the insert plan, which would compute the entries of {@code write} at once. */
+  void addWriteOutsidePlan(RowWrite write) {
+    addWrite(write, /* allowsPlan= */ false);
+  }
+
+  private void addWrite(RowWrite write, boolean allowsPlan) {
     if (write instanceof RowWrite.Put put) {
       byteCount += put.row().key().length + put.payload().length;
       insertCount += put.oldRow() == null ? 1 : 0;
@@ -99,7 +108,7 @@ final class RequestedWrites {
 
     blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
 
-    if (!addToInsertPlan(write)) {
+    if (!(allowsPlan && addToInsertPlan(write))) {
       getWrites().add(write);
       decodedBytes += estimateDecodedBytes(write);
     }

@@ -23,6 +23,7 @@ import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.constraint.WriteScope;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -40,10 +41,15 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     SHARED_PATCH
   }
 
+  /** A batch of smaller rows delays the event loop little, and keeps its {@link InsertPlan}. */
+  private static final long MIN_DEFERRED_KEY_WORK = 256;
+
+  private final List<RowWrite.Put> uncheckedPuts = new ArrayList<>(0);
   private final StatementAttempt attempt;
   private final TransactionState state;
   private RequestedWrites writes;
   private Schema writeSchema;
+  private long keyWork;
   private @Nullable ConflictFinder conflictFinder;
 
   /** The patch that the partition is to evaluate in place of the body's write. */
@@ -102,6 +108,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   private WriteSet.Buffered createBufferedSet() {
     return new WriteSet.Buffered(
         writes.listUnbufferedWrites(),
+        List.copyOf(uncheckedPuts),
         conflictFinder == null ? _ -> false : conflictFinder::wasAbsent);
   }
 
@@ -115,6 +122,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   WriteSet.Buffered takeUnbufferedWrites() {
     WriteSet.Buffered taken = createBufferedSet();
     writes.markBuffered();
+    uncheckedPuts.clear();
     return taken;
   }
 
@@ -180,32 +188,47 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   @Override
   public void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize) {
     RandomGenerator random = state.getGateway().loop().getRandom();
-    writes.addWrite(
+    addUncheckedPut(
         limitsRowSize
-            ? RowWrite.createPut(table, null, values, random)
-            : RowWrite.createInsertOfAnySize(table, values, random));
+            ? RowWrite.createUncheckedPut(table, null, values, random)
+            : RowWrite.createUncheckedInsertOfAnySize(table, values, random));
+  }
+
+  /**
+   * Leaves the check of a document's index keys to the {@link WriteAttempt}, which can wait for a
+   * worker thread, once the body has used up what the event loop may compute.
+   */
+  private void addUncheckedPut(RowWrite.Put put) {
+    long work = put.estimateKeyWork();
+    keyWork += work < MIN_DEFERRED_KEY_WORK ? 0 : work;
+    if (work < MIN_DEFERRED_KEY_WORK || keyWork <= IndexSchema.MAX_INLINE_WORK) {
+      writes.addWrite(put.checkIndexValues());
+    } else {
+      uncheckedPuts.add(put);
+      writes.addWriteOutsidePlan(put);
+    }
   }
 
   @Override
   public void restoreRow(TableSchema table, Row deletedRow, @Nullable Object[] values) {
-    table.checkIndexValues(values);
     Row row =
         deletedRow.restoreWith(values, Row.generateStamp(state.getGateway().loop().getRandom()));
-    writes.addWrite(
+    addUncheckedPut(
         new RowWrite.Put(table, null, row, table.getRowCodec().encodePayloadWithoutLimit(row)));
   }
 
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
     attempt.checkUnchanged(row);
-    writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
+    addUncheckedPut(
+        RowWrite.createUncheckedPut(table, row, values, state.getGateway().loop().getRandom()));
   }
 
   @Override
   public void backfillRow(
       TableSchema table, Row row, @Nullable Object[] values, long backfillStamp) {
-    writes.addWrite(
-        RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
+    addUncheckedPut(
+        RowWrite.createUncheckedPut(table, row, values, state.getGateway().loop().getRandom())
             .withBackfillStamp(backfillStamp));
   }
 

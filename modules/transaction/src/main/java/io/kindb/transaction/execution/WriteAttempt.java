@@ -11,6 +11,7 @@ import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.DiskSpaceCheck;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
@@ -74,8 +75,18 @@ final class WriteAttempt {
       case WriteSet.BlindDeletes(List<RowWrite> deletes) ->
           checkWrites(deletes, _ -> false, isOptimistic);
       case WriteSet.Buffered buffered ->
-          checkWrites(buffered.writes(), buffered.assumedAbsent(), isOptimistic);
+          checkIndexValues(buffered.uncheckedPuts())
+              .then(_ -> checkWrites(buffered.writes(), buffered.assumedAbsent(), isOptimistic));
     };
+  }
+
+  private Promise<Unit> checkIndexValues(List<RowWrite.Put> puts) {
+    return IndexWork.forEach(
+        state.getGateway().loop(),
+        puts,
+        RowWrite.Put::estimateKeyWork,
+        RowWrite.Put::checkIndexValues,
+        (_, _) -> settings.cancellation().throwIfCancelled());
   }
 
   private Promise<Unit> checkWrites(

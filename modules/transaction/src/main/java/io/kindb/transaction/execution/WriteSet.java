@@ -15,10 +15,14 @@ sealed interface WriteSet {
   /**
    * Writes of rows that the body has read or created, which are buffered and checked.
    *
+   * @param uncheckedPuts those of {@code writes} that still need {@link
+   *     RowWrite.Put#checkIndexValues}
    * @param assumedAbsent tests whether ON CONFLICT found a key free
    */
-  record Buffered(List<RowWrite> writes, Predicate<byte[]> assumedAbsent) implements WriteSet {
-    static final Buffered EMPTY = new Buffered(List.of(), _ -> false);
+  record Buffered(
+      List<RowWrite> writes, List<RowWrite.Put> uncheckedPuts, Predicate<byte[]> assumedAbsent)
+      implements WriteSet {
+    static final Buffered EMPTY = new Buffered(List.of(), List.of(), _ -> false);
   }
 
   /** Inserts whose commit request is complete, and needs neither the buffer nor the checks. */

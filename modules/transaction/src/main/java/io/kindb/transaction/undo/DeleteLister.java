@@ -1,24 +1,24 @@
 package io.kindb.transaction.undo;
 
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import io.kindb.partition.protocol.DeletePage;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.kvclient.Gateway;
+import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.DeleteSummary;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -54,7 +54,8 @@ final class DeleteLister {
    *
    * @param delete the sums of all partitions
    */
-  private record UnreadRoots(DeleteSummary delete, int partitionId, long afterPageId, int rootCount) {}
+  private record UnreadRoots(
+      DeleteSummary delete, int partitionId, long afterPageId, int rootCount) {}
 
   private final Gateway gateway;
   private final List<Cursor> cursors;
@@ -107,7 +108,11 @@ final class DeleteLister {
               }
               if (remainingCount > 0 && response.hasMore()) {
                 unreadRoots.addFirst(
-                    new UnreadRoots(delete, unread.partitionId, response.pages().getLast().pageId(), remainingCount));
+                    new UnreadRoots(
+                        delete,
+                        unread.partitionId,
+                        response.pages().getLast().pageId(),
+                        remainingCount));
               }
               return parts;
             });
@@ -130,7 +135,9 @@ final class DeleteLister {
   private Promise<Unit> fillCursor(Cursor cursor) {
     var request =
         new PartitionRequest.ListDeletes(
-            cursor.maxId, Math.max(MIN_RESPONSE_BYTES, roundBytes / cursors.size()), gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_DELETE_LISTS));
+            cursor.maxId,
+            Math.max(MIN_RESPONSE_BYTES, roundBytes / cursors.size()),
+            gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_DELETE_LISTS));
     return gateway
         .router()
         .sendOrRefuse(cursor.partitionId, request)
@@ -138,7 +145,11 @@ final class DeleteLister {
             response -> {
               startTimestamp = Math.max(startTimestamp, response.startTimestamp());
               cursor.deletes.addAll(response.deletes());
-              response.omittedRoots().forEach(roots -> cursor.omittedRootCountsById.put(roots.deleteId(), roots.rootCount()));
+              response
+                  .omittedRoots()
+                  .forEach(
+                      roots ->
+                          cursor.omittedRootCountsById.put(roots.deleteId(), roots.rootCount()));
               cursor.lastResponseCount = response.deletes().size();
               cursor.hasMore = response.hasMore();
               if (cursor.hasMore) {
@@ -158,7 +169,10 @@ final class DeleteLister {
     cursors.stream().filter(cursor -> !cursor.deletes.isEmpty()).forEach(queue::add);
     var deletes = new ArrayList<DeleteSummary>();
     boolean needsRound = false;
-    while (!needsRound && unreadRoots.isEmpty() && !queue.isEmpty() && deletes.size() < MAX_RESULT_COUNT) {
+    while (!needsRound
+        && unreadRoots.isEmpty()
+        && !queue.isEmpty()
+        && deletes.size() < MAX_RESULT_COUNT) {
       TransactionId id = firstId.apply(queue.element());
       if (id.timestamp() < startTimestamp) {
         break;
@@ -181,7 +195,8 @@ final class DeleteLister {
       deletes.add(DeleteSummary.mergeParts(parts));
       DeleteSummary sums = deletes.getLast().withRoots(/* newRoleId= */ 0, List.of());
       rootCountsByPartitionId.forEach(
-          (partitionId, rootCount) -> unreadRoots.add(new UnreadRoots(sums, partitionId, /* afterPageId= */ 0, rootCount)));
+          (partitionId, rootCount) ->
+              unreadRoots.add(new UnreadRoots(sums, partitionId, /* afterPageId= */ 0, rootCount)));
     }
     return deletes;
   }

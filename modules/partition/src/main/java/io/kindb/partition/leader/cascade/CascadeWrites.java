@@ -3,6 +3,7 @@ package io.kindb.partition.leader.cascade;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.leader.DeletePageBuilder;
@@ -77,6 +78,11 @@ public final class CascadeWrites {
   /** Returns a locked row as it was before the mutation. */
   public byte @Nullable [] readRow(byte[] rowKey) {
     return pending.readRow(rowKey);
+  }
+
+  /** See {@link PendingMutation#getEntryKeys}. */
+  List<byte[]> getEntryKeys(IndexSchema index, Row row) {
+    return pending.getEntryKeys(index, row);
   }
 
   /** Returns the first entries of a range as they were before the mutation. */

@@ -199,9 +199,9 @@ public final class RowDeleter {
         continue;
       }
       if (index.isUnique() || carriesCascade(table, index)) {
-        keptEntryKeys.addAll(index.computeEntryKeys(row));
+        keptEntryKeys.addAll(writes.getEntryKeys(index, row));
       } else {
-        index.computeEntryKeys(row).forEach(writes::removeEntry);
+        writes.getEntryKeys(index, row).forEach(writes::removeEntry);
       }
     }
     return keptEntryKeys;

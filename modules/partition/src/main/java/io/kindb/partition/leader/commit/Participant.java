@@ -213,7 +213,17 @@ public final class Participant {
     return Leadership.awaitReleases(owners).map(_ -> Unit.VALUE);
   }
 
+  /**
+   * An attempt that computes entries has its locks and ends by itself. It keeps its vote, since a
+   * repetition would be as slow.
+   */
   public Promise<Vote> recoverVote(TransactionId id) {
+    Attempt attempt = attemptsById.get(id);
+    return attempt != null && attempt.pending.hasLoadedEntries() ? attempt.vote : forceVote(id);
+  }
+
+  /** Returns the vote, which is no unless the attempt has voted. */
+  private Promise<Vote> forceVote(TransactionId id) {
     Attempt attempt = attemptsById.get(id);
     if (attempt == null) {
       Promise<Vote> earlierVote = findVote(id);
@@ -240,7 +250,7 @@ public final class Participant {
       proposeOutcome(attempt, request.commitTimestamp());
     } else if (request.commitTimestamp() == PartitionRequest.Resolve.ABORT) {
       context.outcomeHorizon().recordRequest(request.id());
-      return recoverVote(request.id()).map(_ -> PartitionResponse.DONE);
+      return forceVote(request.id()).map(_ -> PartitionResponse.DONE);
     } else if (attempt == null || attempt.phase == Attempt.Phase.WAITING) {
       // The outcome is applied already, unless this leader is deposed and missed the vote.
       return leadership.confirmResponse(PartitionResponse.DONE);
@@ -259,7 +269,9 @@ public final class Participant {
     for (Attempt attempt : List.copyOf(attemptsById.values())) {
       boolean overdue = attempt.deadlineMillis < leadership.getMonotonicMillis();
       boolean orphaned = lostNodeId != Network.NO_NODE && attempt.gatewayNodeId == lostNodeId;
-      if (attempt.phase == Attempt.Phase.WAITING && overdue) {
+      if (attempt.phase == Attempt.Phase.WAITING
+          && overdue
+          && !attempt.pending.hasLoadedEntries()) {
         voteNo(attempt, new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, -1));
       } else if (attempt.phase == Attempt.Phase.PREPARED && (overdue || orphaned)) {
         attempt.deadlineMillis = Long.MAX_VALUE;
@@ -345,7 +357,6 @@ public final class Participant {
 
   private void castVoteAfter(
       Promise<Unit> wait, Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
-    memory.releaseShare(attempt.id, attempt.pending);
     wait.onValue(_ -> leadership.context.loop().execute(() -> castVote(attempt, request, locks)));
   }
 
@@ -359,8 +370,10 @@ public final class Participant {
           voteNo(attempt, new PartitionResponse.Aborted(reason, conditionIndex));
       case Evaluation.NeedsDiskRead _ ->
           castVoteAfter(attempt.pending.loadMisses(), attempt, request, locks);
-      case Evaluation.NeedsMemory _ ->
-          castVoteAfter(attempt.pending.awaitMemory(), attempt, request, locks);
+      case Evaluation.NeedsMemory _ -> {
+        memory.releaseShare(attempt.id, attempt.pending);
+        castVoteAfter(attempt.pending.awaitMemory(), attempt, request, locks);
+      }
     }
   }
 

@@ -48,14 +48,14 @@ final class TreeRowDeleter {
     List<Write> writes = pending.getMutation().writes();
     writes.add(new Write.RemoveRow(key));
     for (IndexSchema index : table.getIndexes()) {
-      for (byte[] entryKey : index.computeEntryKeys(row)) {
+      for (byte[] entryKey : pending.getEntryKeys(index, row)) {
         if (delete.entryKeys().stream().noneMatch(removed -> Arrays.equals(removed, entryKey))) {
           writes.add(new Write.RemoveEntry(entryKey));
           entryBytes += entryKey.length;
         }
       }
     }
-    return entryBytes > MAX_BYTES ? AbortReason.OVERLOADED : null;
+    return entryBytes > MAX_BYTES || pending.hasEntryMisses() ? AbortReason.OVERLOADED : null;
   }
 
   private static boolean confirmEntry(TableSchema table, Row row, byte[] entryKey) {

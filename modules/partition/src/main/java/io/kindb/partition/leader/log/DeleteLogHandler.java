@@ -126,7 +126,8 @@ public final class DeleteLogHandler {
           (key, value) -> summaries.addPage(DeleteLog.readPage(key, value)));
     }
     summaries.finishDelete();
-    return new PartitionResponse.Deletes(start, summaries.deletes, summaries.hasMore, summaries.omittedRoots);
+    return new PartitionResponse.Deletes(
+        start, summaries.deletes, summaries.hasMore, summaries.omittedRoots);
   }
 
   private PartitionResponse selectPages(
@@ -199,9 +200,12 @@ public final class DeleteLogHandler {
 
     private void addSummary(DeleteSummary summary) {
       long rootBytes =
-          summary.roots().stream().mapToLong(root -> BYTES_PER_ROOT + root.primaryKeyValues().length).sum();
+          summary.roots().stream()
+              .mapToLong(root -> BYTES_PER_ROOT + root.primaryKeyValues().length)
+              .sum();
       if (rootBytes > maxRootBytes) {
-        omittedRoots.add(new PartitionResponse.OmittedRoots(summary.deleteId(), summary.roots().size()));
+        omittedRoots.add(
+            new PartitionResponse.OmittedRoots(summary.deleteId(), summary.roots().size()));
         deletes.add(summary.withRoots(summary.roleId(), List.of()));
       } else {
         remainingBytes -= rootBytes;

@@ -1,0 +1,152 @@
+package io.kindb.simulator.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.lang.management.ManagementFactory;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * No event loop computes the terms of large documents. The measure of work is allocation: the terms
+ * of one document allocate several times more than any task that copies all the rows.
+ */
+class IndexWorkTest extends TwoClientTestBase {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final long MAX_TASK_BYTES = 24 << 20;
+  private static final String CREATE_INDEX =
+      "CREATE INDEX ON documents USING gin (workspace_id, to_tsvector('english', body))";
+  private static final String MATCHES =
+      "documents WHERE workspace_id = 1 AND to_tsvector('english', body) @@ ";
+
+  @BeforeEach
+  void createTables() {
+    client.query(
+        """
+        CREATE TABLE workspaces (id int PRIMARY KEY);
+        CREATE TABLE folders (id int PRIMARY KEY, workspace_id int REFERENCES workspaces ON DELETE CASCADE);
+        CREATE TABLE documents (id int PRIMARY KEY, workspace_id int, rank int,
+          folder_id int REFERENCES folders ON DELETE CASCADE, body text);
+        INSERT INTO workspaces VALUES (1);
+        INSERT INTO folders VALUES (1, 1);
+        INSERT INTO documents SELECT id, 1, 0, 1, repeat('an ox ran up ', 50000) || id FROM generate_series(1, 2) id""");
+  }
+
+  @AfterEach
+  void checkEntries() {
+    assertThat(client.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  @Test
+  void backfillAndAuditComputeTermsOnWorkers() {
+    runWithinTaskLimit(CREATE_INDEX);
+    runWithinTaskLimit("SELECT * FROM kindb.check");
+
+    assertThat(countRows(MATCHES + "'ox'")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          INSERT INTO documents SELECT 3, 1, 0, 1, body || ' new' FROM documents WHERE id = 1 # 3 # 1
+          UPDATE documents SET body = body || ' new' WHERE id = 1 # 2 # 1
+          BEGIN; UPDATE documents SET body = body || ' new' WHERE id = 1; COMMIT # 2 # 1
+          DELETE FROM documents WHERE id = 1 # 1 # 0
+          DELETE FROM documents # 0 # 0
+          DELETE FROM folders WHERE id = 1 # 0 # 0
+          DELETE FROM workspaces WHERE id = 1 # 0 # 0
+          ALTER TABLE documents ALTER rank TYPE text # 2 # 0
+          """)
+  void statementComputesTermsOnWorkers(String sql, int expectedRowCount, int expectedNewCount) {
+    client.query(CREATE_INDEX);
+
+    runWithinTaskLimit(sql);
+
+    assertThat(countRows(MATCHES + "'ox'")).isEqualTo(expectedRowCount);
+    assertThat(countRows(MATCHES + "'new'")).isEqualTo(expectedNewCount);
+  }
+
+  @Test
+  void deleteInSeveralPartitionsOutlastsSlowWorkers() {
+    client.query(CREATE_INDEX);
+    client.query("INSERT INTO documents SELECT id, 1, 0, 1, 'ox' FROM generate_series(3, 20) id");
+    IntStream.range(0, 3)
+        .forEach(index -> cluster.getMachine(index).setMaxBlockingLatencyMicros(1_500_000));
+
+    client.query("DELETE FROM documents");
+
+    IntStream.range(0, 3)
+        .forEach(index -> cluster.getMachine(index).setMaxBlockingLatencyMicros(1_000));
+    assertThat(countRows("documents")).isZero();
+  }
+
+  @Test
+  void deleteOfManyDocumentsLoadsTheirEntriesInSeveralRounds() {
+    client.query(
+        """
+        CREATE TABLE notes (owner_id int, id int, body text, PRIMARY KEY (owner_id, id));
+        CREATE INDEX ON notes USING gin (body gin_trgm_ops)""");
+    for (int id = 0; id < 60; id++) {
+      client.query(
+          "INSERT INTO notes SELECT 1, %d, string_agg(md5((n + %<d)::text), ' ') FROM generate_series(1, 100) n"
+              .formatted(id));
+    }
+
+    client.query("DELETE FROM notes WHERE owner_id = 1");
+
+    assertThat(countRows("notes WHERE body LIKE '%abc%'")).isZero();
+  }
+
+  @Test
+  void expressionThatFailsOnAWorkerFailsItsStatement() {
+    client.query(
+        "CREATE INDEX ON documents USING gin (to_tsvector('simple', left(body, 10 / (rank + 1))))");
+
+    SqlResult result = client.awaitResult("UPDATE documents SET rank = -1");
+
+    assertThat(result.getSqlState()).isEqualTo(SqlState.DIVISION_BY_ZERO);
+    assertThat(countRows("documents WHERE rank = 0")).isEqualTo(2);
+  }
+
+  private void runWithinTaskLimit(String sql) {
+    var observer =
+        new Object() {
+          long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+          long blockingCount = countBlockingWork();
+          long maxTaskBytes;
+        };
+    Promise<SqlResult> result = client.execute(sql);
+    simulation.runUntil(
+        () -> {
+          long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+          if (countBlockingWork() == observer.blockingCount) {
+            observer.maxTaskBytes =
+                Math.max(observer.maxTaskBytes, allocatedBytes - observer.allocatedBytes);
+          }
+          observer.allocatedBytes = allocatedBytes;
+          observer.blockingCount = countBlockingWork();
+          return result.isDone();
+        });
+    result.getValue().requireSuccess();
+    assertThat(observer.maxTaskBytes)
+        .as("the bytes of one task of %s", sql)
+        .isLessThan(MAX_TASK_BYTES);
+  }
+
+  private long countBlockingWork() {
+    return IntStream.range(0, cluster.getNodeCount())
+        .mapToLong(index -> cluster.getMachine(index).getProcess().getFinishedBlockingCount())
+        .sum();
+  }
+}
