@@ -34,6 +34,8 @@ class SpillTest extends MemoryTestBase {
         "SELECT t, i * 1.50, i / 4::float8, md5(t)::uuid, k > 9, i * interval '1 s', ARRAY[k, NULL], ROW(i, ARRAY[t]), 'int'::regtype, sha256(t::bytea), to_jsonb(k) FROM %s r WHERE i < 9000 ORDER BY 11, i",
         "SELECT min(i), count(*), count(*) FILTER (WHERE i > 20000), max(t), t FROM %s r GROUP BY t ORDER BY 1",
         "SELECT sum(i), grouping(t, i %% 2) FROM %s r GROUP BY ROLLUP (t, i %% 2) ORDER BY 1, 2",
+        "SELECT i %% 12000, max(t) FILTER (WHERE i > 12000), min(CASE WHEN i > 24000 THEN t END), count(*) FROM %s r GROUP BY 1 ORDER BY 1",
+        "SELECT i %% 12000, string_agg(t, '' ORDER BY i), array_agg(i) FROM %s r GROUP BY 1 ORDER BY 1",
         "SELECT DISTINCT ON (t || t) i FROM %s r ORDER BY t || t DESC, i DESC",
         "SELECT length(t), i FROM (SELECT t, i %% 2 AS i FROM %s r UNION SELECT t, 0 FROM %<s r) u ORDER BY t, i",
         "SELECT g, i FROM generate_series(-5, 16000, 5) g LEFT JOIN (SELECT * FROM %s r OFFSET 0) r ON k = g ORDER BY 1, 2",
@@ -55,6 +57,31 @@ class SpillTest extends MemoryTestBase {
       assertThat(client.getOutcome()).isEqualTo(postgres.execute("default", sql, ""));
     }
     assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void joinSpillsTheRowsThatItWrites() {
+    client.executeQuery("CREATE TABLE accounts (id int PRIMARY KEY, code int, name text)");
+    client.executeQuery("CREATE TABLE events (id int PRIMARY KEY, code int)");
+    for (int start = 0; start < 30_000; start += 3000) {
+      String series = "generate_series(%d, %<d + 2999) i".formatted(start);
+      client.executeQuery("INSERT INTO events SELECT i, i FROM " + series);
+      client.executeQuery(
+          "INSERT INTO accounts SELECT i, i, repeat('x', 900) FROM " + series + " WHERE i < 9000");
+    }
+    client.executeQuery("ANALYZE");
+    String sql =
+        "UPDATE accounts a SET code = -1 FROM events e WHERE e.code = a.code AND (e.id + a.id) % 200 = 0";
+    setDiskCapacity(4L << 30);
+    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
+    setDiskCapacity(100L << 30);
+
+    client.executeQuery(sql);
+
+    assertThat(
+            client.executeQuery(
+                "SELECT count(*), sum(id), min(length(name)) FROM accounts WHERE code = -1"))
+        .containsExactly(List.of("90", "400500", "900"));
   }
 
   @Test

@@ -33,6 +33,11 @@ public record AggregateCall(
         || aggregate.type().equals(SqlType.REAL);
   }
 
+  /** Returns whether a later row can enlarge the state of a group, as for the maximum of texts. */
+  boolean hasGrowingState() {
+    return distinct || !order.keys().isEmpty() || aggregate.type().getLength() < 0;
+  }
+
   private boolean collectsInputs() {
     return aggregate.function().signature().name().endsWith("_agg");
   }

@@ -19,21 +19,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one run of an {@link Aggregate}. Once its hash tables fill the statement's memory,
- * the rows of further groups are sorted on disk, and then aggregated one group at a time.
+ * the rows that would need more are sorted on disk, and then aggregated one group at a time.
  */
 final class GroupTable {
   private record EvaluatedRow(
       @Nullable Object[] row, @Nullable Object[] keyValues, @Nullable Object[] callInputs) {}
 
-  private record Group(@Nullable Object[] row, List<Accumulator> accumulators) {}
+  private static final class Group {
+    final @Nullable Object[] row;
+    final List<Accumulator> accumulators;
+    long reservedBytes;
+
+    /** Whether the overflow has further rows of this hashed group. */
+    boolean isContinued;
+
+    Group(@Nullable Object[] row, List<Accumulator> accumulators) {
+      this.row = row;
+      this.accumulators = accumulators;
+    }
+  }
 
   private final Frame frame;
   private final Aggregate aggregate;
   private final int keyCount;
   private final List<Map<List<@Nullable Object>, Group>> groupsBySet = new ArrayList<>(1);
 
-  /** Holds the hash tables, and later the current group of the sorted rows. */
-  private Frame groupMemory;
+  /** Holds the hash tables, and the current group of the sorted rows. */
+  private final Frame groupMemory;
+
+  private final boolean hasGrowingState;
 
   /**
    * Each entry has a row's key values, set index, retained columns, call inputs and repeat count.
@@ -48,6 +62,8 @@ final class GroupTable {
     this.aggregate = aggregate;
     keyCount = aggregate.keys().size();
     groupMemory = keyCount == 0 ? frame : frame.openMemoryScope();
+    hasGrowingState =
+        keyCount > 0 && aggregate.calls().stream().anyMatch(AggregateCall::hasGrowingState);
     List<BitSet> sets = aggregate.groupingSets();
     for (int setIndex = 0; setIndex < Math.max(1, sets.size()); setIndex++) {
       groupsBySet.add(new LinkedHashMap<>());
@@ -107,17 +123,23 @@ final class GroupTable {
                 .copyRow(evaluated.keyValues);
     List<@Nullable Object> key = createKey(keyValues);
     Group group = groupsBySet.get(setIndex).get(key);
-    if (group == null && overflow == null) {
-      if (frame.getExecution().needsSpill(groupMemory.getReservedBytes(), keyValues)) {
-        overflow = new ExternalSorter(frame, createEntryOrder(), Operator.NO_LIMIT);
-      } else {
+    // A state that grows must do so one group at a time, once the memory is full.
+    boolean needsMemory = group == null || hasGrowingState;
+    if (needsMemory
+        && overflow == null
+        && frame.getExecution().needsSpill(groupMemory.getReservedBytes(), keyValues)) {
+      overflow = new ExternalSorter(frame, createEntryOrder(), Operator.NO_LIMIT);
+    }
+    if (!needsMemory || overflow == null) {
+      if (group == null) {
         group = createGroup(evaluated.row, keyValues, setIndex);
         groupsBySet.get(setIndex).put(key, group);
       }
-    }
-    if (group != null) {
       accumulateInputs(group, evaluated.callInputs, repeatCount);
       return;
+    }
+    if (group != null) {
+      group.isContinued = true;
     }
     @Nullable Object[] entry = Arrays.copyOf(keyValues, keyCount + 4);
     entry[keyCount] = (long) setIndex;
@@ -139,8 +161,8 @@ final class GroupTable {
             .toList());
   }
 
-  private static void accumulateInputs(
-      Group group, @Nullable Object[] callInputs, long repeatCount) {
+  private void accumulateInputs(Group group, @Nullable Object[] callInputs, long repeatCount) {
+    long earlierBytes = groupMemory.getReservedBytes();
     for (int index = 0; index < callInputs.length; index++) {
       for (long count = 0;
           count < repeatCount && callInputs[index] instanceof Object[] inputs;
@@ -148,6 +170,7 @@ final class GroupTable {
         group.accumulators.get(index).add(inputs);
       }
     }
+    group.reservedBytes += groupMemory.getReservedBytes() - earlierBytes;
   }
 
   private Group createGroup(
@@ -162,16 +185,25 @@ final class GroupTable {
         }
       }
     }
+    long earlierBytes = groupMemory.getReservedBytes();
     var accumulators = new ArrayList<Accumulator>(aggregate.calls().size());
     aggregate.calls().forEach(call -> accumulators.add(call.createAccumulator(groupMemory)));
-    return new Group(groupMemory.reserveRow(row), accumulators);
+    var group = new Group(groupMemory.reserveRow(row), accumulators);
+    group.reservedBytes = groupMemory.getReservedBytes() - earlierBytes;
+    return group;
   }
 
   /** Ends the input, and returns one row for each group. */
   RowSource finishGroups() {
     RowSource hashed =
         ConcatenatedSource.of(
-            groupsBySet, groups -> frame.createSource(groups.values(), this::finishGroup));
+            groupsBySet,
+            groups ->
+                frame.createSource(
+                    overflow == null
+                        ? groups.values()
+                        : groups.values().stream().filter(group -> !group.isContinued).toList(),
+                    this::finishGroup));
     return overflow == null
         ? hashed
         : ConcatenatedSource.<Supplier<RowSource>>of(
@@ -182,10 +214,14 @@ final class GroupTable {
             Supplier::get);
   }
 
-  /** Returns all groups of the overflow but the last. */
+  /** Returns all groups that have rows in the overflow, but the last. */
   private RowSource openSortedGroups() {
-    groupsBySet.forEach(Map::clear);
-    groupMemory.close();
+    for (Map<List<@Nullable Object>, Group> groups : groupsBySet) {
+      groups.values().stream()
+          .filter(group -> !group.isContinued)
+          .forEach(group -> groupMemory.releaseMemory(group.reservedBytes));
+      groups.values().removeIf(group -> !group.isContinued);
+    }
     RowOrder order = createEntryOrder();
     return requireNonNull(overflow)
         .finishRows()
@@ -204,14 +240,15 @@ final class GroupTable {
     if (sortedGroup == null || order.compare(requireNonNull(previousEntry), entry) != 0) {
       if (sortedGroup != null) {
         finishedRows.add(finishGroup(sortedGroup));
-        groupMemory.close();
+        groupMemory.releaseMemory(sortedGroup.reservedBytes);
       }
-      groupMemory = frame.openMemoryScope();
+      long setIndex = (Long) requireNonNull(entry[keyCount]);
+      Group begun =
+          groupsBySet.get((int) setIndex).remove(createKey(Arrays.copyOf(entry, keyCount)));
       sortedGroup =
-          createGroup(
-              (Object[]) requireNonNull(entry[keyCount + 1]),
-              entry,
-              (Long) requireNonNull(entry[keyCount]));
+          begun != null
+              ? begun
+              : createGroup((Object[]) requireNonNull(entry[keyCount + 1]), entry, setIndex);
       previousEntry = entry;
     }
     accumulateInputs(

@@ -26,4 +26,12 @@ public final class Conjuncts {
       List<BoundExpression> first, List<BoundExpression> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
+
+  public static long countNodes(List<BoundExpression> expressions) {
+    long nodeCount = expressions.size();
+    for (BoundExpression expression : expressions) {
+      nodeCount += countNodes(expression.operands());
+    }
+    return nodeCount;
+  }
 }

@@ -18,6 +18,9 @@ public final class ImpliedConditions {
   /** Bounds the result, which is quadratic in the number of equal columns. */
   private static final int MAX_CONDITION_COUNT = 256;
 
+  /** Bounds the total size of the copies of one condition, since each join step reads them all. */
+  private static final int MAX_COPIED_NODE_COUNT = 20_000;
+
   private final SlotTable slots;
   private final Map<Integer, List<BoundColumn>> classesByColumnIndex = new TreeMap<>();
 
@@ -80,7 +83,10 @@ public final class ImpliedConditions {
         conjunct.operands().stream()
             .filter(operand -> operand.containsMatch(BoundColumn.class::isInstance))
             .toList();
-    if (variables.size() != 1 || !(variables.getFirst() instanceof BoundColumn column)) {
+    if (variables.size() != 1
+        || !(variables.getFirst() instanceof BoundColumn column)
+        || Conjuncts.countNodes(List.of(conjunct)) * (getClassOf(column).size() - 1)
+            > MAX_COPIED_NODE_COUNT) {
       return Stream.empty();
     }
     return getClassOf(column).stream()

@@ -60,7 +60,8 @@ record JoinMethodChooser(
 
   /** {@code implied} conditions hold for all needed rows, and need not be tested. */
   Method chooseMethod(List<BoundExpression> implied, DesiredOrder runOrder) {
-    context.countJoinStep();
+    context.countJoinStep(
+        Conjuncts.concat(Conjuncts.concat(conditions, implied), left.pendingConjuncts()));
     if (right instanceof JoinTree.Derived derived && !derived.arguments().isEmpty()) {
       return planLateral(derived);
     }

@@ -32,6 +32,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Inner joins, and the left sides of left joins, are flattened into units. A left join commutes
  * with the joins around it once the columns of its condition are present, so its right side is a
  * unit too. The plan is left-deep: from each promising first unit, the cheapest next one is added
- * until none is left, and the cheapest of those plans wins.
+ * until none is left, and the cheapest of those plans wins. When the statement's planning budget is
+ * used up, the remaining units are joined in their written order, connected ones first.
  */
 final class JoinPlanner {
   /** With more units than this, only the cheapest first unit is tried. */
@@ -92,18 +95,7 @@ final class JoinPlanner {
             : optionalConjuncts;
     List<BoundExpression> outerConjuncts =
         allConjuncts.stream().filter(context.getSlots()::readsOnlyOuterColumns).toList();
-    PartialPlan best =
-        units.stream()
-            .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
-            .map(unit -> Map.entry(unit, planFirstUnit(unit.tree, allConjuncts, implied, order)))
-            .sorted(Comparator.comparingDouble(first -> first.getValue().computeCost(order)))
-            .limit(units.size() <= MAX_COMPARED_UNIT_COUNT ? MAX_COMPARED_UNIT_COUNT : 1)
-            .map(
-                first ->
-                    joinRemainingUnits(
-                        first.getValue(), removeUnit(units, first.getKey()), implied, order))
-            .min(Comparator.comparingDouble(plan -> plan.computeCost(order)))
-            .orElseThrow(JoinPlanner::createLateralError);
+    PartialPlan best = chooseJoinOrder(units, allConjuncts, implied, order);
     Operator operator = Filter.of(best.operator(), best.pendingConjuncts());
     return best.withOperator(
             outerConjuncts.isEmpty()
@@ -111,6 +103,40 @@ final class JoinPlanner {
                 : new OneTimeFilter(operator, BoundAnd.combine(outerConjuncts)),
             best.presort())
         .limitRuns(RunLimit.Scope.INPUT);
+  }
+
+  private PartialPlan chooseJoinOrder(
+      List<JoinUnit> units,
+      List<BoundExpression> conjuncts,
+      List<BoundExpression> implied,
+      DesiredOrder order) {
+    List<Map.Entry<JoinUnit, PartialPlan>> firstUnits =
+        units.stream()
+            .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
+            .limit(context.canCompareJoinOrders() ? units.size() : 1)
+            .map(unit -> Map.entry(unit, planFirstUnit(unit.tree, conjuncts, implied, order)))
+            .sorted(Comparator.comparingDouble(first -> first.getValue().computeCost(order)))
+            .limit(units.size() <= MAX_COMPARED_UNIT_COUNT ? MAX_COMPARED_UNIT_COUNT : 1)
+            .toList();
+    return chooseCheapest(
+        firstUnits,
+        first ->
+            joinRemainingUnits(first.getValue(), removeUnit(units, first.getKey()), implied, order),
+        plan -> plan.computeCost(order));
+  }
+
+  /** Plans the first of {@code candidates}, and the others while the planning budget lasts. */
+  private <C, P> P chooseCheapest(
+      List<C> candidates, Function<C, P> planner, ToDoubleFunction<P> cost) {
+    if (candidates.isEmpty()) {
+      throw createLateralError();
+    }
+    P best = planner.apply(candidates.getFirst());
+    for (int index = 1; index < candidates.size() && context.canCompareJoinOrders(); index++) {
+      P plan = planner.apply(candidates.get(index));
+      best = cost.applyAsDouble(plan) < cost.applyAsDouble(best) ? plan : best;
+    }
+    return best;
   }
 
   private static void flattenTree(JoinTree tree, List<JoinUnit> units) {
@@ -253,18 +279,36 @@ final class JoinPlanner {
     if (units.isEmpty()) {
       return left;
     }
+    List<JoinUnit> candidates =
+        units.stream().filter(unit -> isJoinable(unit, left.columns())).toList();
     Map.Entry<JoinUnit, PartialPlan> next =
-        units.stream()
-            .filter(unit -> isJoinable(unit, left.columns()))
-            .map(unit -> Map.entry(unit, joinUnit(left, unit, implied, order)))
+        chooseCheapest(
+            context.canCompareJoinOrders() ? candidates : selectConnectedUnits(left, candidates),
+            unit -> Map.entry(unit, joinUnit(left, unit, implied, order)),
             // Each row of this join is an input of the next one.
-            .min(
-                Comparator.comparingDouble(
-                    candidate ->
-                        candidate.getValue().estimate().getTotalCost()
-                            + candidate.getValue().estimate().rowCount()))
-            .orElseThrow(JoinPlanner::createLateralError);
+            candidate ->
+                candidate.getValue().estimate().getTotalCost()
+                    + candidate.getValue().estimate().rowCount());
     return joinRemainingUnits(next.getValue(), removeUnit(units, next.getKey()), implied, order);
+  }
+
+  /** Returns the units whose join with {@code left} has a condition, or all if none has one. */
+  private List<JoinUnit> selectConnectedUnits(PartialPlan left, List<JoinUnit> units) {
+    var connectedColumns = new BitSet();
+    for (BoundExpression conjunct : left.pendingConjuncts()) {
+      BitSet columns = context.getSlots().collectColumns(List.of(conjunct));
+      if (columns.intersects(left.columns())) {
+        connectedColumns.or(columns);
+      }
+    }
+    List<JoinUnit> connected =
+        units.stream()
+            .filter(
+                unit ->
+                    unit.outerConditions != null
+                        || connectedColumns.intersects(unit.tree.getColumns()))
+            .toList();
+    return connected.isEmpty() ? units : connected;
   }
 
   private PartialPlan joinUnit(

@@ -1,12 +1,11 @@
 package io.kindb.sql.optimize;
 
 import io.kindb.catalog.Schema;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.logical.Conjuncts;
 import io.kindb.sql.logical.IndexBindings;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.SlotTable;
@@ -24,7 +23,9 @@ final class OptimizerContext {
   /** After this many steps, no plan is tried that only competes with one that exists. */
   private static final int MAX_OPTIONAL_STEP_COUNT = 1000;
 
-  private int joinStepCount;
+  private static final int NODES_PER_STEP = 200;
+
+  private long joinStepCount;
   private boolean hasComparedPlans;
   private final IdentityHashMap<Operator, Estimate> estimates = new IdentityHashMap<>(4);
   private final IndexBindings indexes;
@@ -59,12 +60,14 @@ final class OptimizerContext {
     return schemaSupplier.get();
   }
 
-  /** Counts one join that is considered, which bounds the time spent on nested outer joins. */
-  void countJoinStep() {
-    if (++joinStepCount > MAX_JOIN_STEP_COUNT) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX, "the statement has too many possible join orders");
-    }
+  /** Counts one join that is considered. Its time grows with the size of its {@code conjuncts}. */
+  void countJoinStep(List<BoundExpression> conjuncts) {
+    joinStepCount += 1 + Conjuncts.countNodes(conjuncts) / NODES_PER_STEP;
+  }
+
+  /** Once this is false, each remaining table is planned once, which bounds the planning time. */
+  boolean canCompareJoinOrders() {
+    return joinStepCount < MAX_JOIN_STEP_COUNT;
   }
 
   boolean canTryAlternative() {

@@ -94,6 +94,11 @@ final class SimpleQueryRun {
             if (timer.hasExpired() && state.getBlock().isAutocommit() && !state.isClosed()) {
               interruption = interruptionRenewal.get();
             }
+            // A further transaction has the query's time, and its id derives from its own
+            // microsecond.
+            if (remaining.hasPrevious() && state.getBlock().isAutocommit()) {
+              state.startStatement(state.getStatementStartMicros() + 1);
+            }
             state.getBlock().beginImplicit();
             timer.restartTimeout(interruption);
           }

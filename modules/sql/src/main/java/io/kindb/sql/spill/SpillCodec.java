@@ -2,6 +2,7 @@ package io.kindb.sql.spill;
 
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.Interval;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.ValueCodec;
@@ -44,7 +45,8 @@ final class SpillCodec {
   private static final int ROW_TAG = 1;
   private static final int ARRAY_TAG = 2;
   private static final int REFERENCE_TAG = 3;
-  private static final int FIRST_SCALAR_TAG = 4;
+  private static final int HANDLE_TAG = 4;
+  private static final int FIRST_SCALAR_TAG = 5;
 
   private SpillCodec() {}
 
@@ -71,6 +73,11 @@ final class SpillCodec {
         writer.writeVarLong(oid);
         writer.writeString(name);
       }
+      // Each read decodes a committed row anew, but its transaction knows any other by identity.
+      case Row handle when handle.version() != 0 -> {
+        writer.writeByte(HANDLE_TAG);
+        writeHandle(writer, handle);
+      }
       default -> {
         int index = SCALAR_CLASSES.indexOf(value.getClass());
         if (index < 0) {
@@ -95,9 +102,34 @@ final class SpillCodec {
             case ROW_TAG -> readRow(reader);
             case ARRAY_TAG -> Arrays.asList(readRow(reader));
             case REFERENCE_TAG -> new ObjectReference(reader.readVarLong(), reader.readString());
+            case HANDLE_TAG -> readHandle(reader);
             default -> ValueCodec.readValue(reader, SCALAR_TYPES.get(tag - FIRST_SCALAR_TAG));
           };
     }
     return row;
+  }
+
+  private static void writeHandle(ByteWriter writer, Row handle) {
+    writer.writeVarInt(handle.columnStamps().length);
+    Arrays.stream(handle.columnStamps()).forEach(writer::writeLong);
+    writer.writeBytes(handle.key());
+    writer.writeLong(handle.version());
+    writer.writeLong(handle.keyStamp());
+    writer.writeLong(handle.creationStamp());
+    writeRow(writer, handle.values());
+    writer.writeLong(handle.backfillStamp());
+  }
+
+  private static Row readHandle(ByteReader reader) {
+    long[] columnStamps = new long[reader.readVarInt()];
+    Arrays.setAll(columnStamps, _ -> reader.readLong());
+    return new Row(
+        reader.readBytes(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        columnStamps,
+        readRow(reader),
+        reader.readLong());
   }
 }
