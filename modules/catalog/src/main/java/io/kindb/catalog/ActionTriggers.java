@@ -72,13 +72,19 @@ public final class ActionTriggers {
     return tableIds;
   }
 
+  /** Returns the columns that a SET NULL step of {@code key} sets to the current time. */
+  public static List<Integer> listTimestampColumnIds(Table child, ForeignKey key) {
+    return Trigger.selectTriggers(child, Trigger.Event.UPDATE, Set.copyOf(key.nulledColumnIds()))
+        .stream()
+        .filter(trigger -> assignsUnconstrainedTimes(child, trigger, /* usesUtc= */ true))
+        .flatMap(trigger -> trigger.timestampColumnIds().stream())
+        .toList();
+  }
+
   /** Runs the timestamp triggers of the SET NULL action of {@code edge} on {@code values}. */
   static void assignTimestamps(Edge edge, @Nullable Object[] values, long wallClockMicros) {
     TableSchema table = edge.getChild();
-    streamTriggers(new Change(table, false, Set.copyOf(edge.getForeignKey().nulledColumnIds())))
-        .filter(
-            trigger -> assignsUnconstrainedTimes(table.getTable(), trigger, /* usesUtc= */ true))
-        .flatMap(trigger -> trigger.timestampColumnIds().stream())
+    listTimestampColumnIds(table.getTable(), edge.getForeignKey())
         .forEach(
             columnId ->
                 values[columnId] =

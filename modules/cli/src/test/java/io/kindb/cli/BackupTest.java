@@ -226,6 +226,26 @@ class BackupTest {
         "CREATE TABLE altered (a integer GENERATED ALWAYS AS IDENTITY (INCREMENT -1)); ALTER SEQUENCE altered_a_seq AS bigint;");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW report AS SELECT similarity(a, 'b') FROM altered;",
+        "CREATE VIEW report AS SELECT a % 'b' FROM altered;",
+        "CREATE VIEW report AS SELECT GROUPING(a), '\"grouping\"(' AS b FROM altered GROUP BY ROLLUP (a);"
+      })
+  void postgresLoadsView(String definition) throws Exception {
+    try {
+      assertPostgresLoadsDump("CREATE TABLE altered (a text);" + definition);
+      assertThat(runSql(postgres, "TABLE report ORDER BY 1"))
+          .isEqualTo(runSql(kindb, "TABLE report ORDER BY 1"));
+    } finally {
+      for (NodeAddress address : List.of(kindb, postgres)) {
+        runSql(address, "DROP VIEW IF EXISTS report");
+      }
+      runSql(postgres, "DROP EXTENSION IF EXISTS pg_trgm");
+    }
+  }
+
   @Test
   void postgresLoadsRegclassDefaultOfAnotherSearchPath() throws Exception {
     assertPostgresLoadsDump(

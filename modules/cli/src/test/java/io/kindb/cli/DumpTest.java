@@ -278,7 +278,6 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure("a restore evaluates each CHECK in UTC")
   void restoresCheckThatDependsOnTheTimeZone() throws Exception {
     runSql(
         """
@@ -286,6 +285,69 @@ class DumpTest {
         CREATE TABLE t (a timestamptz, b date, CHECK (b = a::date));
         INSERT INTO t VALUES ('2020-01-01 01:00', '2020-01-01')""");
     assertSameAfterRestore("SELECT b FROM t");
+  }
+
+  @Test
+  void keepsOnlyTheChecksValidatedThatHoldInUtcAndLater() throws Exception {
+    runSql(
+        """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE TABLE t (a timestamptz, b date, c timestamp,
+          CONSTRAINT zoned CHECK (extract(hour FROM a) = 1), CONSTRAINT ordered CHECK (a < c),
+          CONSTRAINT future CHECK (c > now()), CONSTRAINT future_day CHECK (c::date >= current_date),
+          CONSTRAINT past CHECK (a <= now() AND b < current_date AND b::text <> 'now()'));
+        INSERT INTO t VALUES ('2020-01-01 01:00', '2020-01-01', localtimestamp + interval '2 days')""");
+
+    restoreDump(createDump());
+
+    assertThat(
+            queryValue(
+                "SELECT string_agg(conname || '=' || convalidated, ' ' ORDER BY conname) FROM pg_constraint WHERE contype = 'c'"))
+        .isEqualTo("future=false future_day=false ordered=true past=true zoned=false");
+  }
+
+  @Test
+  @ExpectedFailure("a restore evaluates a domain's CHECK in UTC, and it cannot be NOT VALID")
+  void restoresDomainCheckThatDependsOnTheTimeZone() throws Exception {
+    runSql(
+        """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE DOMAIN night AS timestamptz CHECK (extract(hour FROM VALUE) = 1);
+        CREATE TABLE t (a night);
+        INSERT INTO t VALUES ('2020-01-01 01:00')""");
+    assertSameAfterRestore("SELECT count(*) FROM t");
+  }
+
+  @Test
+  void restoresDefaultsThatCallFunctions() throws Exception {
+    runSql(
+        """
+        CREATE FUNCTION create_token() RETURNS text LANGUAGE sql AS $$SELECT 'a'$$;
+        CREATE FUNCTION create_token(a int, OUT b int, OUT c int) LANGUAGE sql AS 'SELECT 1, 2';
+        CREATE DOMAIN token AS text DEFAULT create_token();
+        CREATE TABLE t (a token, b text DEFAULT create_token())""");
+    assertSameAfterRestore("INSERT INTO t DEFAULT VALUES RETURNING a || b");
+  }
+
+  @Test
+  void runsTheTimestampTriggersOfTheReferencesThatItClears() throws Exception {
+    runSql(
+        """
+        CREATE TABLE roots (id integer PRIMARY KEY);
+        CREATE TABLE links (id integer PRIMARY KEY, root_id integer REFERENCES roots ON DELETE CASCADE);
+        CREATE TABLE notes (link_id integer REFERENCES links ON DELETE SET NULL, updated_at timestamptz(3));
+        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
+        CREATE TRIGGER touch BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION touch()""");
+    String script =
+        START_CASCADE.replace(
+            "SET cascade_wait",
+            "INSERT INTO notes SELECT id, '2000-01-01' FROM links WHERE id % 10 = 0;\nSET cascade_wait");
+
+    restoreDump(createDumpAfterScript(script, 1));
+
+    assertThat(
+            queryValue("SELECT bool_and(link_id IS NULL AND updated_at > '2001-01-01') FROM notes"))
+        .isEqualTo("t");
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import io.kindb.cli.client.SqlSession;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +124,50 @@ class RestoreScriptTest {
       assertThat(session.queryLong(query)).isEqualTo(1);
       assertThat(new LockSession(session).isDatabaseEmpty()).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN;\n%sCOMMIT;\n"})
+  void rowsFireNoTriggerOfAnExistingTableButOtherStatementsDo(String layout) throws Exception {
+    cluster.execute(
+        """
+        CREATE OR REPLACE FUNCTION negate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := -NEW.id; RETURN NEW; END';
+        CREATE TRIGGER negate BEFORE INSERT OR UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION negate()""");
+
+    restoreScript(
+        layout.formatted(
+            """
+            COPY tasks (id) FROM stdin;
+            1
+            \\.
+            RESET ALL;
+            COPY tasks (id) FROM stdin;
+            2
+            \\.
+            INSERT INTO tasks VALUES (3);
+            INSERT INTO tasks VALUES (4) ON CONFLICT DO NOTHING;
+            UPDATE tasks SET id = id WHERE id = 100;
+            """),
+        _ -> {});
+
+    assertThat(listTaskIds()).containsExactly(-100L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void roleThatCannotDisableATriggerCannotSkipIt() throws Exception {
+    cluster.execute(
+        """
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER audit AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit();
+        CREATE ROLE writer LOGIN; GRANT INSERT ON tasks TO writer""");
+    try (Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://%s/kindb?user=writer".formatted(cluster.getAddress(0)))) {
+      TestQueries.assertSqlState(
+          connection, "SET kindb.skip_insert_triggers = on; INSERT INTO tasks VALUES (1)", "42501");
+      new SqlSession(connection).execute("INSERT INTO tasks VALUES (2)");
+    }
+    assertThat(listTaskIds()).containsExactly(2L, 100L);
   }
 
   /** Release 0.4.0 locked a database with such definitions, for a restore or an import. */

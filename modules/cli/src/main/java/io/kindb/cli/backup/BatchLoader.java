@@ -41,6 +41,8 @@ final class BatchLoader implements AutoCloseable {
     }
   }
 
+  static final String SKIP_TRIGGERS_STATEMENT = "SET " + CopyFrom.SKIP_TRIGGERS_SETTING + " = on";
+
   private final List<Connection> connections = new ArrayList<>();
   private final BlockingQueue<Connection> idleConnections;
   private final boolean isBulk;
@@ -93,6 +95,8 @@ final class BatchLoader implements AutoCloseable {
         new SqlSession(connection)
             .execute("SET %s = %d".formatted(CopyFrom.BULK_CHUNK_SETTING, batch.firstLineNumber()));
       }
+      // A setting statement of the script, such as RESET ALL, may have reached this connection.
+      new SqlSession(connection).execute(SKIP_TRIGGERS_STATEMENT);
       Retries.runWithRetries(() -> batch.copyRows(connection));
     } catch (SQLException | IOException | InterruptedException | RuntimeException exception) {
       failure.compareAndSet(

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ final class PendingDeletes {
   private final Progress progress;
   private final List<RemovedKeys> foreignKeys;
 
+  /** For each SET NULL key, the fields that its timestamp triggers assign, by their indexes. */
+  private final Map<Long, Map<Integer, String>> timestampsByOid = new HashMap<>();
+
   private PendingDeletes(
       DumpSnapshotReader snapshot, List<DumpReference> references, Progress progress) {
     this.snapshot = snapshot;
@@ -79,7 +83,38 @@ final class PendingDeletes {
         }
       }
     }
+    deletes.readTimestamps();
     return deletes;
+  }
+
+  /** Nodes of release 0.4.0 lack the view, and a dump precedes their upgrade. */
+  private void readTimestamps() throws SQLException {
+    List<DumpReference> references =
+        foreignKeys.stream()
+            .filter(key -> !key.reference().isCascade() && !key.keys().isEmpty())
+            .map(RemovedKeys::reference)
+            .toList();
+    if (references.isEmpty()
+        || snapshot
+            .queryStrings("SELECT 1 WHERE to_regclass('kindb.set_null_timestamps') IS NOT NULL")
+            .isEmpty()) {
+      return;
+    }
+    for (DumpReference reference : references) {
+      List<String> names =
+          snapshot.queryStrings(
+              "SELECT quote_ident(column_name) FROM kindb.set_null_timestamps WHERE constraint_oid = "
+                  + reference.oid());
+      List<DumpTable.DumpColumn> columns = reference.child().columns();
+      var fieldsByIndex = new HashMap<Integer, String>();
+      for (int index = 0; index < columns.size(); index++) {
+        if (names.contains(columns.get(index).name())) {
+          String query = "SELECT now()::%s::text".formatted(columns.get(index).type());
+          fieldsByIndex.put(index, snapshot.queryStrings(query).getFirst());
+        }
+      }
+      timestampsByOid.put(reference.oid(), fieldsByIndex);
+    }
   }
 
   private void readPendingDeleteKeys() throws SQLException, IOException {
@@ -128,7 +163,7 @@ final class PendingDeletes {
     return affectedKeys.isEmpty() ? Optional::of : line -> applyActions(affectedKeys, line);
   }
 
-  private static Optional<String> applyActions(List<RemovedKeys> affectedKeys, String line) {
+  private Optional<String> applyActions(List<RemovedKeys> affectedKeys, String line) {
     String[] fields = CopyFields.splitLine(line);
     for (RemovedKeys foreignKey : affectedKeys) {
       DumpReference reference = foreignKey.reference();
@@ -137,6 +172,9 @@ final class PendingDeletes {
           return Optional.empty();
         }
         reference.nulledColumns().forEach(index -> fields[index] = CopyFields.NULL);
+        timestampsByOid
+            .getOrDefault(reference.oid(), Map.of())
+            .forEach((index, field) -> fields[index] = field);
       }
     }
     return Optional.of(String.join("\t", fields));

@@ -4,6 +4,7 @@ import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.LockSession;
 import io.kindb.cli.client.SqlSession;
 import io.kindb.sql.ddl.DumpMarkers;
+import io.kindb.sql.execution.CopyFrom;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ public final class Restore {
   private final @Nullable BulkPlan bulkPlan;
   private final List<String> omittedDefinitions = new ArrayList<>();
   private boolean hasOlderRules;
+  private boolean skipsTriggers;
   private long rowCount;
   private boolean mayHaveRolledBackRows;
 
@@ -192,6 +194,7 @@ public final class Restore {
 
   private void runStatement(String sql) throws IOException, InterruptedException, SQLException {
     ScriptStatementKind kind = ScriptStatementKind.classifyStatement(sql);
+    setSkipsTriggers(kind == ScriptStatementKind.TEXT_COPY || kind == ScriptStatementKind.INSERT);
     if (kind == ScriptStatementKind.TEXT_COPY) {
       loadRows(sql);
       return;
@@ -217,6 +220,21 @@ public final class Restore {
         loader.applySetting(settingStatement);
       }
       pendingSettingStatements.clear();
+    }
+  }
+
+  /**
+   * The rows of a dump have fired their triggers in its source. The setting is off during all other
+   * statements, so their triggers are complete, and no rollback or reset changes it.
+   */
+  private void setSkipsTriggers(boolean skips) throws SQLException {
+    if (skips != skipsTriggers) {
+      skipsTriggers = skips;
+      new SqlSession(connection)
+          .execute(
+              skips
+                  ? BatchLoader.SKIP_TRIGGERS_STATEMENT
+                  : "RESET " + CopyFrom.SKIP_TRIGGERS_SETTING);
     }
   }
 

@@ -9,9 +9,13 @@ import java.util.stream.Stream;
  *
  * @param scalarFunctions those that need no table, and that defaults can therefore call
  * @param rowFunctions those that return the rows of a table, or other records
+ * @param rowFunctionNames their quoted names, without a schema
  */
 record RoutineStatements(
-    List<String> scalarFunctions, List<String> rowFunctions, List<String> triggers) {
+    List<String> scalarFunctions,
+    List<String> rowFunctions,
+    List<String> rowFunctionNames,
+    List<String> triggers) {
 
   private static final String TRIGGERS_QUERY =
       """
@@ -32,6 +36,8 @@ record RoutineStatements(
     return new RoutineStatements(
         readFunctions(snapshot, "<>"),
         readFunctions(snapshot, "="),
+        snapshot.queryStrings(
+            "SELECT quote_ident(proname) FROM pg_catalog.pg_proc WHERE pronamespace <> 11 AND prorettype = 2249"),
         triggers.stream().flatMap(List::stream).toList());
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -53,13 +54,15 @@ final class SchemaReader {
   private static final String DOMAINS_QUERY =
       """
       SELECT oid, concat('CREATE DOMAIN public.', quote_ident(typname), ' AS ', format_type(typbasetype, typtypmod),
-        ' DEFAULT ' || typdefault, CASE WHEN typnotnull THEN ' NOT NULL' END)
+        CASE WHEN typnotnull THEN ' NOT NULL' END)
       FROM pg_catalog.pg_type WHERE typtype = 'd'""";
-  private static final String EXTENSIONS_QUERY =
+
+  /** A default may call a function, which may follow the tables that use the domain. */
+  private static final String DOMAIN_DEFAULTS_QUERY =
       """
-      SELECT unnest(array_remove(ARRAY[CASE WHEN relnatts > 1 THEN 'btree_gin' END,
-        CASE WHEN pg_get_indexdef(oid) LIKE '%gin_trgm_ops%' THEN 'pg_trgm' END], NULL))
-      FROM pg_catalog.pg_class WHERE relam = 2742""";
+      SELECT 'ALTER DOMAIN public.' || quote_ident(typname) || ' SET DEFAULT ' || typdefault
+      FROM pg_catalog.pg_type WHERE typtype = 'd' AND typdefault IS NOT NULL""";
+
   private static final String INDEX_CONSTANTS_QUERY =
       "SELECT quote_literal(indexrelid::regclass::text) || '::regclass' FROM pg_catalog.pg_index WHERE NOT indisprimary";
 
@@ -118,7 +121,11 @@ final class SchemaReader {
             ColumnId::readFrom,
             row -> row.getString(3));
     List<String> indexConstants = snapshot.queryStrings(INDEX_CONSTANTS_QUERY);
-    constraints = snapshot.queryRows(CONSTRAINTS_QUERY, row -> readConstraint(row, indexConstants));
+    Set<Long> violatedCheckOids = SessionDependentChecks.findViolatedOids(snapshot);
+    constraints =
+        snapshot.queryRows(
+            CONSTRAINTS_QUERY, row -> readConstraint(row, indexConstants, violatedCheckOids));
+    routines = RoutineStatements.readStatements(snapshot);
     constraints.sort(Comparator.comparingLong(TableConstraint::oid));
     var columnsByOid = new HashMap<Long, List<DumpTable.DumpColumn>>();
     snapshot.queryRows(COLUMNS_QUERY, row -> Map.entry(row.getLong(1), readColumn(row))).stream()
@@ -139,7 +146,6 @@ final class SchemaReader {
         .stream()
         .sorted(Comparator.comparing(DumpTable::name))
         .forEach(table -> tablesByOid.put(table.oid(), table));
-    routines = RoutineStatements.readStatements(snapshot);
     viewCreations = ViewDefinitions.formatCreations(snapshot, columnsByOid);
   }
 
@@ -187,10 +193,7 @@ final class SchemaReader {
 
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
-    var statements = new ArrayList<>(formatSchemas());
-
-    statements.addAll(formatExtensions());
-    statements.addAll(formatEnums());
+    var statements = new ArrayList<>(formatEnums());
     statements.addAll(formatDomains());
     statements.addAll(routines.scalarFunctions());
     statements.addAll(sequences.formatCreations());
@@ -201,16 +204,22 @@ final class SchemaReader {
     for (DumpTable table : tablesByOid.values()) {
       statements.add(formatTable(table, constraintsByOid.getOrDefault(table.oid(), List.of())));
     }
+    statements.addAll(routines.rowFunctions());
+    statements.addAll(snapshot.queryStrings(DOMAIN_DEFAULTS_QUERY).stream().sorted().toList());
     for (DumpTable table : tablesByOid.values()) {
       for (DumpTable.DumpColumn column : table.columns()) {
         sequences.formatAlteration(table, column).ifPresent(statements::add);
-        formatDefault(table, column, SchemaReader::usesOnlySequences).ifPresent(statements::add);
+        formatDefault(table, column, this::followsTables).ifPresent(statements::add);
       }
     }
-    statements.addAll(routines.rowFunctions());
     statements.addAll(viewCreations);
     // KinDB cannot validate stored rows against a check that names a relation.
     statements.addAll(formatAdditions(check -> check.followsRelations() && check.validated()));
+    statements.addAll(
+        0,
+        ExtensionStatements.formatCreations(
+            snapshot, Stream.concat(statements.stream(), listStatementsAfterRows().stream())));
+    statements.addAll(0, formatSchemas());
     return statements;
   }
 
@@ -249,14 +258,6 @@ final class SchemaReader {
     }
     names.forEach(name -> statements.add("CREATE SCHEMA " + name));
     return statements;
-  }
-
-  /** KinDB has these built in, but PostgreSQL needs them for the GIN indexes. */
-  private List<String> formatExtensions() throws SQLException {
-    var names = new TreeSet<>(snapshot.queryStrings(EXTENSIONS_QUERY));
-    return names.stream()
-        .map("CREATE EXTENSION IF NOT EXISTS %s WITH SCHEMA public"::formatted)
-        .toList();
   }
 
   private List<String> formatEnums() throws SQLException {
@@ -319,9 +320,15 @@ final class SchemaReader {
     return namesRelation(expression) || expression.endsWith(DumpMarkers.CHANGED_EXPRESSION);
   }
 
-  /** Such a default is set after all tables exist, because the sequence may be another table's. */
-  private static boolean usesOnlySequences(String expression) {
-    return expression.contains("nextval(") && !namesRelation(expression);
+  /**
+   * Such a default is set after all tables and functions exist. The sequence may be another
+   * table's, and a function that a default calls can get no overload.
+   */
+  private boolean followsTables(String expression) {
+    return !isSetLast(expression)
+        && (expression.contains("nextval(")
+            || routines.rowFunctionNames().stream()
+                .anyMatch(name -> expression.contains(name + "(")));
   }
 
   /**
@@ -362,7 +369,7 @@ final class SchemaReader {
               .formatted(
                   identity.equals("a") ? "ALWAYS" : "BY DEFAULT",
                   sequences.formatIdentityOptions(id, type));
-    } else if (expression != null && !usesOnlySequences(expression) && !isSetLast(expression)) {
+    } else if (expression != null && !followsTables(expression) && !isSetLast(expression)) {
       clauses += " DEFAULT " + expression;
     }
     return new DumpTable.DumpColumn(id.number(), row.getString("name"), type, clauses, isGenerated);
@@ -370,10 +377,11 @@ final class SchemaReader {
 
   /**
    * A check that names an index follows that index, and so the rows, and becomes NOT VALID. So does
-   * one that names a relation without its schema, which only the writer's search path resolves.
+   * one that names a relation without its schema, which only the writer's search path resolves, and
+   * one of {@code violatedCheckOids}.
    */
-  private TableConstraint readConstraint(ResultSet row, List<String> indexConstants)
-      throws SQLException {
+  private TableConstraint readConstraint(
+      ResultSet row, List<String> indexConstants, Set<Long> violatedCheckOids) throws SQLException {
     String storedDefinition = row.getString(6);
     String definition =
         UNQUALIFIED_REGCLASS
@@ -382,10 +390,11 @@ final class SchemaReader {
                 match ->
                     systemRelationLiterals.contains(match.group(1)) ? "$0" : "$1::text::regclass");
     boolean validated = row.getBoolean(5) && !definition.endsWith(DumpMarkers.CHANGED_EXPRESSION);
-    if (validated
-        && namesRelation(definition)
-        && (!definition.equals(storedDefinition)
-            || indexConstants.stream().anyMatch(definition::contains))) {
+    boolean namesUnresolvedRelation =
+        namesRelation(definition)
+            && (!definition.equals(storedDefinition)
+                || indexConstants.stream().anyMatch(definition::contains));
+    if (validated && (namesUnresolvedRelation || violatedCheckOids.contains(row.getLong(1)))) {
       validated = false;
       definition += " NOT VALID";
     }

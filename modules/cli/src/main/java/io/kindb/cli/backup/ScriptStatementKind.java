@@ -12,6 +12,7 @@ enum ScriptStatementKind {
   SETTING(
       "(RE)?SET\\b(?!\\s+CONSTRAINTS\\b)|SELECT\\s+(pg_catalog\\.)?set_config\\((\\s*'[^']*'\\s*,){2}\\s*(true|false)\\s*\\)$"),
   DISCARD("DISCARD\\b"),
+  INSERT("INSERT\\b"),
   QUERY("SELECT\\b"),
   CHAINED_END("(COMMIT|END|ROLLBACK|ABORT)\\b.*\\bAND\\s+CHAIN"),
   BEGIN("(BEGIN|START)\\b"),
@@ -42,7 +43,7 @@ enum ScriptStatementKind {
   boolean affectsSettings() {
     return switch (this) {
       case SETTING, DISCARD, BEGIN, SAVEPOINT, ROLLBACK_TO_SAVEPOINT, ROLLBACK, COMMIT -> true;
-      case TEXT_COPY, COPY_WITH_OPTIONS, CHAINED_END, DEFINITION, QUERY, OTHER -> false;
+      case TEXT_COPY, COPY_WITH_OPTIONS, CHAINED_END, DEFINITION, INSERT, QUERY, OTHER -> false;
     };
   }
 }

@@ -73,7 +73,7 @@ final class SupportCheck {
         case DISCARD ->
             definitions.add(
                 new Definition(sql.replaceFirst("(?is)DISCARD.*ALL", "RESET ALL"), lineNumber));
-        case OTHER -> {}
+        case INSERT, OTHER -> {}
       }
     }
     if (inBlock) {

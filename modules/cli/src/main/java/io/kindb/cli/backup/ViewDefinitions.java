@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Reads the views of a dump's snapshot. */
@@ -18,6 +19,10 @@ final class ViewDefinitions {
       """
       SELECT quote_ident(view_schema) || '.' || quote_ident(view_name), quote_ident(table_schema) || '.' || quote_ident(table_name)
       FROM information_schema.view_table_usage""";
+
+  /** A view stores the construct as a call, which PostgreSQL refuses. Skips other quoted text. */
+  private static final Pattern GROUPING_CALL =
+      Pattern.compile("(?<![.\"])(\"grouping\"\\()|'[^']*+'|\"[^\"]*+\"");
 
   private final SortedMap<String, String> pendingStatementsByName = new TreeMap<>();
   private final Map<String, List<String>> dependenciesByName = new HashMap<>();
@@ -65,7 +70,12 @@ final class ViewDefinitions {
                 .map(DumpTable.DumpColumn::name)
                 .collect(Collectors.joining(", ", " (", ")"));
     return "CREATE VIEW %s%s AS\n %s"
-        .formatted(name, columnList, definition.substring(0, definition.length() - 1));
+        .formatted(
+            name,
+            columnList,
+            GROUPING_CALL
+                .matcher(definition.substring(0, definition.length() - 1))
+                .replaceAll(match -> match.group(1) == null ? "$0" : "GROUPING("));
   }
 
   private void addView(String name) {

@@ -47,6 +47,12 @@ public record CopyFrom(
   public static final String OVERSIZED_ROWS_SETTING = "kindb.copy_oversized_rows";
 
   /**
+   * With the value {@code on}, a COPY or an INSERT without DO UPDATE fires no trigger, as a restore
+   * needs. It takes the privilege to disable one.
+   */
+  public static final String SKIP_TRIGGERS_SETTING = "kindb.skip_insert_triggers";
+
+  /**
    * With an integer as its value, a COPY is the {@link BulkInsert} of the chunk with that id. That
    * needs the lock of the database.
    */
@@ -67,7 +73,7 @@ public record CopyFrom(
                         ? Promise.of(
                             beginCopy(
                                 frame,
-                                RowTriggers.findForWrites(frame, constraints),
+                                RowTriggers.findForInserts(frame, constraints),
                                 writes::awaitWriteMemory,
                                 (values, limitsRowSize) ->
                                     writes.insertRow(constraints.table(), values, limitsRowSize)))

@@ -5,7 +5,7 @@ public record Insert(Operator input, RowConstraints constraints) implements Oper
   @Override
   public RowSource open(Frame frame, long rowLimit) {
 
-    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
+    RowTriggers triggers = RowTriggers.findForInserts(frame, constraints);
     RowSource source = RowWindow.splitForWrites(frame, input.openMeasured(frame, NO_LIMIT));
     if (triggers != null) {
       return source.mapBatches(

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.Role;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
+import io.kindb.sql.role.Privileges;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -56,6 +58,24 @@ final class RowTriggers {
                     .isEmpty())
         ? null
         : new RowTriggers(frame, table, constraints.assignedColumnIds());
+  }
+
+  /**
+   * As {@link #findForWrites}, for a statement that only inserts. Also returns null under {@link
+   * CopyFrom#SKIP_TRIGGERS_SETTING}.
+   */
+  static @Nullable RowTriggers findForInserts(Frame frame, RowConstraints constraints) {
+    RowTriggers triggers = findForWrites(frame, constraints);
+    if (triggers == null
+        || triggers.getTriggers(Trigger.Event.INSERT).isEmpty()
+        || !"on".equals(frame.findSetting(CopyFrom.SKIP_TRIGGERS_SETTING))) {
+      return triggers;
+    }
+    Privileges.of(frame)
+        .checkPrivilege(
+            Role.Privilege.OWN_SCHEMA,
+            "skipping the triggers of table " + constraints.table().getTable().name());
+    return null;
   }
 
   /** As {@link #findForWrites}, for a delete. */

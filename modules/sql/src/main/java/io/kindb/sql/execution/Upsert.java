@@ -46,7 +46,10 @@ public record Upsert(
   public RowSource open(Frame frame, long rowLimit) {
 
     var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
-    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
+    RowTriggers triggers =
+        action == null
+            ? RowTriggers.findForInserts(frame, constraints)
+            : RowTriggers.findForWrites(frame, constraints);
     RowSource proposedRows = RowWindow.splitForWrites(frame, input.openMeasured(frame, NO_LIMIT));
     if (triggers != null) {
       return proposedRows.mapBatches(

@@ -7,8 +7,13 @@ import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.SMALLINT;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.VARCHAR;
+import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.Trigger;
 import io.kindb.sql.expression.Arguments;
@@ -16,6 +21,8 @@ import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.Signature;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +32,16 @@ final class TriggerCatalogs {
 
   private record EventEntry(Table table, Trigger trigger, Trigger.Event event) {}
 
+  private record TimestampEntry(ForeignKey key, Column column) {}
+
   private TriggerCatalogs() {}
 
   static List<RelationDefinition<?>> defineRelations() {
     return List.of(
+        RelationDefinition.defineCatalog(
+                Namespace.KINDB, "set_null_timestamps", TriggerCatalogs::streamTimestamps)
+            .addColumn("constraint_oid", OID, entry -> entry.key.id())
+            .addColumn("column_name", NAME, entry -> entry.column.name()),
         RelationDefinition.defineCatalog("pg_trigger", TriggerCatalogs::streamTriggers)
             .addColumn("oid", OID, entry -> entry.trigger.id())
             .addColumn("tgrelid", OID, entry -> entry.table.getOid())
@@ -93,6 +106,20 @@ final class TriggerCatalogs {
     return catalog.tables().stream()
         .filter(Table::isVisible)
         .flatMap(table -> table.triggers().stream().map(trigger -> new Entry(table, trigger)));
+  }
+
+  /** A dump completes the running SET NULL actions, and so their timestamp triggers. */
+  private static Stream<TimestampEntry> streamTimestamps(Catalog catalog) {
+    Map<Integer, Table> tablesById =
+        catalog.tables().stream().collect(Collectors.toMap(Table::id, table -> table));
+    return catalog.foreignKeys().stream()
+        .filter(key -> key.onDelete() == ReferentialAction.SET_NULL)
+        .flatMap(
+            key -> {
+              Table child = requireNonNull(tablesById.get(key.childTableId()));
+              return ActionTriggers.listTimestampColumnIds(child, key).stream()
+                  .map(columnId -> new TimestampEntry(key, child.columns().get(columnId)));
+            });
   }
 
   private static Stream<EventEntry> streamEvents(Catalog catalog) {
