@@ -113,6 +113,29 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
+  @ExpectedFailure("queries are compared by their text, which is also their stored key")
+  void equalityOfSearchQueriesIgnoresWeightsAndPrefixes() {
+    assertThat(client.queryValue("SELECT 'rat'::tsquery = 'rat:*D'::tsquery")).isEqualTo("t");
+  }
+
+  @Test
+  @ExpectedFailure("the second address takes the first one's host as its local part")
+  void splitsAddressesThatAnUnderscoreJoins() {
+    assertThat(client.queryValue("SELECT to_tsvector('simple', 'a@b.com_a@b.com')"))
+        .isEqualTo("'a@b.com':1,2");
+  }
+
+  @Test
+  @ExpectedFailure("PostgreSQL's unstable sort decides which of two equal lexemes counts")
+  void ranksALexemeThatOccursWithAndWithoutAPrefixFlag() {
+    String rank =
+        "ts_rank(strip(to_tsvector('dog dog dog foo-bar. ')), to_tsquery('!((foo-bar:A <0> foo-bar:*D) <2> (cat <2> a:AB))'), 2)";
+
+    assertThat(client.queryValue("SELECT round(%s::numeric, 4)".formatted(rank)))
+        .isEqualTo("0.0114");
+  }
+
+  @Test
   void readsOnlyAsciiEscapesAsInternalChar() {
     assertThat(client.queryValue("SELECT '\\000'::\"char\"")).isEmpty();
     assertFails(

@@ -48,6 +48,20 @@ class InsertGroupTest {
   }
 
   @Test
+  void eachExecutionHasItsOwnStatementTime() {
+    announce(
+        "INSERT INTO children VALUES ($1, $1) RETURNING statement_timestamp(), now()", 1, 2, 3);
+    for (long id = 1; id <= 3; id++) {
+      client.executePrepared("", id == 3, id);
+    }
+
+    assertThat(client.rows).hasSize(3).extracting(List::getFirst).doesNotHaveDuplicates();
+    assertThat(client.rows)
+        .extracting(List::getLast)
+        .containsOnly(client.rows.getFirst().getLast());
+  }
+
+  @Test
   void errorBelongsToTheFirstInvalidExecution() {
     announce("INSERT INTO children VALUES ($1, $1)", 1, 9, 1);
     client.executePrepared("", false, 1L);

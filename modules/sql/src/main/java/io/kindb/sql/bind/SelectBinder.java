@@ -229,6 +229,13 @@ final class SelectBinder {
                 && reference.table() == null
                 && Scope.findUniqueColumn(from.scope().columns(), reference.name()) == null);
     int index = namesOutput ? outputs.resolveColumn(expression, "GROUP BY").index() : -1;
+    // PostgreSQL keeps equal result columns apart, and Grouping identifies a key by its value.
+    if (namesOutput
+        && select.groupingSets().size() > 1
+        && outputs.getValues().indexOf(outputs.getValues().get(index)) != index) {
+      throw SqlException.createUnsupported(
+          "a grouping set that names the second of two equal result columns");
+    }
     if (namesOutput) {
       context.updateResolvedNames(names -> names.outputIndexesByKey.put(expression, index));
     }

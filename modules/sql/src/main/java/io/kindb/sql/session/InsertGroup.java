@@ -134,6 +134,9 @@ final class InsertGroup {
   }
 
   private Promise<Unit> runBody(PlanRun run, RowAccess rows) {
+    // Each execution has its own statement_timestamp(), as if it ran separately.
+    state.startStatement(
+        Math.max(services.wallClockMicros().getAsLong(), state.getStatementStartMicros() + 1));
     return run.runPlan(rows, null)
         .map(
             unit -> {
