@@ -7,7 +7,10 @@ import static io.kindb.cli.TestQueries.execute;
 import static io.kindb.cli.TestQueries.queryLines;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyDual;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.debezium.engine.DebeziumEngine;
@@ -320,6 +323,44 @@ class ReplicationTest {
                 "SELECT slot_name, lsn <= pg_current_wal_lsn() FROM pg_create_logical_replication_slot('%s', 'pgoutput', true)"
                     .formatted(name)))
         .containsExactly(name + "\tt");
+  }
+
+  @Test
+  void streamSendsNothingThatFollowsARevocation() throws Exception {
+    execute(kindb, "CREATE TABLE items (id text PRIMARY KEY); CREATE PUBLICATION items FOR TABLE items");
+    execute(kindb, "CREATE USER streamer IN ROLE pg_read_all_data");
+    for (int round = 0; round < 3; round++) {
+      execute(kindb, "ALTER ROLE streamer REPLICATION");
+      try (Connection consumer =
+          connect(
+              cluster.getAddress(2),
+              "user=streamer&replication=database&preferQueryMode=simple&assumeMinServerVersion=10")) {
+        execute(
+            consumer,
+            "CREATE_REPLICATION_SLOT %s_%d TEMPORARY LOGICAL pgoutput".formatted(name, round));
+        CopyDual stream =
+            consumer
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyDual(
+                    "START_REPLICATION SLOT %s_%d LOGICAL 0/0 (proto_version '1', publication_names 'items')"
+                        .formatted(name, round));
+        execute(kindb, "INSERT INTO items VALUES ('before %d')".formatted(round));
+        readUntil(stream, "before");
+
+        execute(kindb, "ALTER ROLE streamer NOREPLICATION");
+        execute(kindb, "INSERT INTO items VALUES ('after %d')".formatted(round));
+
+        assertThatThrownBy(() -> readUntil(stream, "after")).hasMessageContaining("permission denied");
+      }
+    }
+  }
+
+  private static void readUntil(CopyDual stream, String text) throws SQLException {
+    String message;
+    do {
+      message = new String(stream.readFromCopy(), StandardCharsets.ISO_8859_1);
+    } while (!message.contains(text));
   }
 
   private static String readScript(String suffix) throws IOException {

@@ -152,6 +152,23 @@ class CommitVisibilityTest {
         .contains(List.of("staged"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        INSERT,
+        "UPDATE invoices SET amount = 3",
+        "DELETE FROM invoices",
+        "SELECT FROM invoices FOR UPDATE",
+        DELETE
+      })
+  void openTransactionSurvivesTheLockOfARedefinedTable(String write) {
+    SimulatedConnection writer = cluster.connect((gatewayIndex + 2) % NODE_COUNT);
+    writer.query("BEGIN; " + write);
+    commitWithoutPublication("ALTER TABLE invoices ALTER amount SET DEFAULT 2");
+
+    assertThat(writer.awaitResult("SELECT FROM archive; COMMIT").error()).isNull();
+  }
+
   /**
    * Crashes the gateway once it has sent its commit, and returns when another session has read the
    * block's row. The metadata leader publishes the block only after its timeout.
