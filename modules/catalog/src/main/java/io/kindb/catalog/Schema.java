@@ -85,7 +85,10 @@ public final class Schema {
       table.reachesBlockingEdge = true;
     }
     for (TableSchema table :
-        findTablesThatReach(edge -> edge.getForeignKey().previousBehavior() != null)) {
+        findTablesThatReach(
+            edge ->
+                edge.getForeignKey().previousBehavior() != null
+                    || edge.getChild().getTable().state() == ElementState.LOCKED)) {
       table.reachesChangingEdge = true;
     }
   }

@@ -129,7 +129,10 @@ public final class TableSchema {
     return reachesBlockingEdge;
   }
 
-  /** Returns whether a delete from this table can reach an edge whose action is changing (I16). */
+  /**
+   * Returns whether a delete from this table can reach an edge whose action is changing (I16), or
+   * whose child a committing block has locked.
+   */
   public boolean reachesChangingEdge() {
     return reachesChangingEdge;
   }

@@ -9,8 +9,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyDual;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.debezium.engine.DebeziumEngine;
@@ -39,6 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyDual;
 
 /** Streams changes from real nodes to unmodified consumers. Each test has a database of its own. */
 @Timeout(300)
@@ -327,7 +327,9 @@ class ReplicationTest {
 
   @Test
   void streamSendsNothingThatFollowsARevocation() throws Exception {
-    execute(kindb, "CREATE TABLE items (id text PRIMARY KEY); CREATE PUBLICATION items FOR TABLE items");
+    execute(
+        kindb,
+        "CREATE TABLE items (id text PRIMARY KEY); CREATE PUBLICATION items FOR TABLE items");
     execute(kindb, "CREATE USER streamer IN ROLE pg_read_all_data");
     for (int round = 0; round < 3; round++) {
       execute(kindb, "ALTER ROLE streamer REPLICATION");
@@ -351,7 +353,8 @@ class ReplicationTest {
         execute(kindb, "ALTER ROLE streamer NOREPLICATION");
         execute(kindb, "INSERT INTO items VALUES ('after %d')".formatted(round));
 
-        assertThatThrownBy(() -> readUntil(stream, "after")).hasMessageContaining("permission denied");
+        assertThatThrownBy(() -> readUntil(stream, "after"))
+            .hasMessageContaining("permission denied");
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,6 +168,17 @@ class CommitVisibilityTest {
     commitWithoutPublication("ALTER TABLE invoices ALTER amount SET DEFAULT 2");
 
     assertThat(writer.awaitResult("SELECT FROM archive; COMMIT").error()).isNull();
+    otherClient.query("SELECT FROM invoices");
+  }
+
+  @Test
+  void deleteThatBeginsDuringTheLockSurvivesThePublication() {
+    client.query("INSERT INTO workspaces VALUES (2)");
+    commitWithoutPublication("ALTER TABLE invoices ALTER amount SET DEFAULT 2");
+    otherClient.query("BEGIN; DELETE FROM workspaces WHERE id = 2");
+    simulation.runFor(10_000);
+
+    assertThat(otherClient.awaitResult("COMMIT").error()).isNull();
   }
 
   /**

@@ -19,6 +19,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.codec.RecordCodec;
 import io.kindb.transaction.buffer.BufferConverter;
@@ -34,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,13 +66,14 @@ final class SchemaAdoption {
             .distinct()
             .map(previous::getTable)
             .toList();
+    List<Edge> edges = listEdgesBelowDeletes(previous, buffer);
+    checkNotLocked(writtenTables, edges, scope.schema());
     for (TableSchema table : writtenTables) {
       checkMissedTriggers(table, scope.schema());
       if (!isSameDefinition(table, getSuccessor(table, previous, scope))) {
         alteredTables.add(table);
       }
     }
-    List<Edge> edges = listEdgesBelowDeletes(previous, buffer);
     if (!listActions(edges).equals(listActions(listEdgesBelowDeletes(scope.schema(), buffer)))) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
@@ -87,6 +90,24 @@ final class SchemaAdoption {
     alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
     writtenTables.forEach(table -> checkMissedActions(scope, table));
+  }
+
+  /**
+   * The keys of a table that a committing block has locked are suspended only until its
+   * publication. So the writes that depend on them skip that version.
+   */
+  private static void checkNotLocked(
+      List<TableSchema> writtenTables, List<Edge> edgesBelowDeletes, Schema schema) {
+    Stream<TableSchema> children =
+        Stream.concat(
+                edgesBelowDeletes.stream(),
+                writtenTables.stream().flatMap(table -> table.getChildEdges().stream()))
+            .map(Edge::getChild);
+    if (Stream.concat(writtenTables.stream(), children)
+        .map(table -> schema.findTable(table.getId()))
+        .anyMatch(table -> table != null && table.getTable().state() == ElementState.LOCKED)) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
   }
 
   /**
