@@ -1,8 +1,11 @@
 package io.kindb.backup.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.backup.archive.Archive;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.BackupException;
+import io.kindb.backup.archive.LogManifest;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.backup.protocol.TaskTable;
@@ -14,7 +17,6 @@ import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
 import io.kindb.control.membership.ClusterInitializer;
-import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataState;
 import io.kindb.control.metadata.MetadataStateMachine;
 import io.kindb.runtime.EventLoop;
@@ -30,6 +32,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -41,6 +45,9 @@ public record ClusterRestore(NodeRuntime runtime, Archive archive, BackupRequest
     implements ClusterInitializer.Founding {
   private static final long DISCOVERY_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_READ_COUNT = 8;
+
+  /** Covers a decoded manifest with the commands of a migration. */
+  private static final long BYTES_PER_READ = 32 << 20;
 
   /** A node that loads at full speed may answer late. */
   private static final int MAX_LOST_CALL_COUNT = 20;
@@ -91,32 +98,42 @@ public record ClusterRestore(NodeRuntime runtime, Archive archive, BackupRequest
         .then(metadata -> loadNodes(metadata, attemptTimestamp).map(_ -> metadata.image()));
   }
 
+  /** The commands of a large migration exceed the heap, so it applies a few intervals at a time. */
   private Promise<MetadataState> readMetadata() {
     ArchiveIndex.RestorePoint point = request.point();
     EventLoop loop = getLoop();
-    return loop.executeBlocking(() -> archive.listIntervals(point.base(), point.timestamp()))
+    int readCount =
+        Math.clamp(
+            runtime.getMemoryBudget().getCapacityBytes() / BYTES_PER_READ, 1, MAX_READ_COUNT);
+    var state = new AtomicReference<MetadataState>();
+    return loop.executeBlocking(
+            () -> {
+              state.set(archive.readBaseManifest(point.base().id()).metadata());
+              return archive.listIntervals(point.base(), point.timestamp());
+            })
         .then(
             intervals ->
-                Parallel.map(
-                    intervals,
-                    MAX_READ_COUNT,
-                    interval ->
-                        loop.executeBlocking(
-                            () -> archive.readLogManifest(interval).metadataCommands())))
-        .then(
-            commands ->
-                loop.executeBlocking(
-                    () -> {
-                      MetadataState state = archive.readBaseManifest(point.base().id()).metadata();
-                      for (MetadataCommand.Stamped command :
-                          commands.stream().flatMap(List::stream).toList()) {
-                        state =
-                            command.timestamp() <= point.timestamp()
-                                ? state.withCommand(command)
-                                : state;
-                      }
-                      return state;
-                    }));
+                Parallel.forEach(
+                    intervals.stream().gather(Gatherers.windowFixed(readCount)).toList(),
+                    /* windowSize= */ 1,
+                    window ->
+                        Parallel.map(
+                                window,
+                                interval ->
+                                    loop.executeBlocking(() -> archive.readLogManifest(interval)))
+                            .then(
+                                manifests ->
+                                    loop.executeBlocking(() -> applyCommands(state, manifests)))))
+        .map(_ -> requireNonNull(state.get()));
+  }
+
+  private Unit applyCommands(AtomicReference<MetadataState> state, List<LogManifest> manifests) {
+    ArchiveIndex.RestorePoint point = request.point();
+    manifests.stream()
+        .flatMap(manifest -> manifest.metadataCommands().stream())
+        .filter(command -> command.timestamp() <= point.timestamp())
+        .forEach(command -> state.set(requireNonNull(state.get()).withCommand(command)));
+    return Unit.VALUE;
   }
 
   /** Consecutive partitions get the same nodes, since they share the objects of the log. */

@@ -27,7 +27,6 @@ import io.kindb.storage.GroupLoader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -87,7 +86,7 @@ final class ReplicaLoad {
         .then(this::loadBases)
         .then(_ -> runBlocking(() -> archive.listIntervals(point.base(), point.timestamp())))
         .then(intervals -> Parallel.map(intervals, workerCount, this::listLogObjects))
-        .then(objects -> replayLog(objects.stream().flatMap(List::stream).iterator()))
+        .then(objects -> replayLog(objects.stream().flatMap(List::stream).toList()))
         .then(_ -> Parallel.forEach(request.partitionIds(), this::storeState))
         .then(_ -> raiseClock());
   }
@@ -167,12 +166,20 @@ final class ReplicaLoad {
                 .toList());
   }
 
-  private Promise<Unit> replayLog(Iterator<DataObject> objects) {
+  /** An object may hold a whole transaction, so the sizes also limit the reads ahead. */
+  private Promise<Unit> replayLog(List<DataObject> objects) {
     var reads = new ArrayDeque<Promise<LogChunk>>();
+    int[] nextIndex = {0};
+    long maxReadBytes = (long) workerCount * DataObject.TARGET_BYTES;
     return Promise.repeatWhile(
         () -> {
-          while (reads.size() < workerCount && objects.hasNext()) {
-            DataObject object = objects.next();
+          while (reads.size() < workerCount && nextIndex[0] < objects.size()) {
+            List<DataObject> window =
+                objects.subList(nextIndex[0] - reads.size(), nextIndex[0] + 1);
+            if (!reads.isEmpty() && DataObject.sumSizes(window) > maxReadBytes) {
+              break;
+            }
+            DataObject object = objects.get(nextIndex[0]++);
             reads.add(runBlocking(() -> archive.readLogChunk(object)));
           }
           return reads.isEmpty()

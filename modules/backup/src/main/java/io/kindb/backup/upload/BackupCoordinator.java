@@ -36,6 +36,14 @@ public final class BackupCoordinator {
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
   private static final Duration MAX_NORMAL_LAG = Duration.ofSeconds(30);
 
+  /** The unarchived shares of the metadata log at which an interval is due, and blocks wait. */
+  private static final double DUE_LOG_USAGE = 0.125;
+
+  private static final double BACKPRESSURE_LOG_USAGE = 0.5;
+
+  /** A migration may hold locks, so it waits no longer for an interval, and causes a gap. */
+  private static final long BACKPRESSURE_TIMEOUT_MILLIS = 2_000;
+
   /** Keeps each task of a worker thread short. */
   private static final int MAX_DELETION_COUNT = 256;
 
@@ -45,6 +53,7 @@ public final class BackupCoordinator {
   /** The last index that this coordinator has written. */
   private @Nullable ArchiveIndex publishedIndex;
 
+  private long intervalStartMillis;
   private long nextIntervalMillis;
   private List<Long> collectedBaseIds = List.of();
 
@@ -71,6 +80,12 @@ public final class BackupCoordinator {
 
   public void start() {
     var bases = new BaseBuilder(context);
+    leadership.setBackpressure(
+        () ->
+            computeLogUsage() > BACKPRESSURE_LOG_USAGE
+                && context.findFailure() == null
+                && context.loop.getMonotonicMillis() - intervalStartMillis
+                    < BACKPRESSURE_TIMEOUT_MILLIS);
     repeatWhenDue(
         "archiving the log",
         () -> context.getPhase() != BackupState.Phase.STOPPED,
@@ -292,16 +307,24 @@ public final class BackupCoordinator {
     return Unit.VALUE;
   }
 
+  private double computeLogUsage() {
+    BackupState.Chain chain = context.findChain();
+    return chain == null || chain.endTimestamp() == 0
+        ? 0
+        : leadership.getLog().computeUsageAfter(chain.endTimestamp());
+  }
+
   private Promise<?> archiveNextInterval() {
     long delayMillis = Math.max(0, nextIntervalMillis - context.loop.getMonotonicMillis());
     return leadership
-        .waitUntil(() -> nextIntervalMillis == 0, delayMillis)
+        .waitUntil(() -> nextIntervalMillis == 0 || computeLogUsage() > DUE_LOG_USAGE, delayMillis)
         .then(
             _ -> {
               if (context.getPhase() == BackupState.Phase.STOPPED) {
                 return Promise.done();
               }
               long startMillis = context.loop.getMonotonicMillis();
+              intervalStartMillis = startMillis;
               nextIntervalMillis = startMillis + ARCHIVE_INTERVAL_MILLIS;
               BackupState.Chain chain = context.findChain();
               long startTimestamp = chain == null ? 0 : chain.endTimestamp();

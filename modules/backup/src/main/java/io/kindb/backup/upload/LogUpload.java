@@ -9,6 +9,7 @@ import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -19,10 +20,21 @@ import java.util.stream.IntStream;
 /**
  * Archives one interval of some partitions' change logs, wherever their leaders are. Runs on loop
  * 0.
+ *
+ * <p>A page has at least one entry, which may be a whole transaction. So only short logs are read
+ * concurrently, and the others one page at a time, each after the write of the previous one.
  */
 public final class LogUpload {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int MAX_READER_COUNT = 8;
+
+  /** The memory budget over the size of a short log. Each reader's entry has several copies. */
+  private static final int SHORT_LOG_DIVISOR = 8 * MAX_READER_COUNT;
+
+  private static final long MAX_SHORT_LOG_BYTES = 16 << 20;
+
+  /** The entries of a partition after {@code afterTimestamp} are unread. */
+  private record Cursor(int partitionId, long afterTimestamp) {}
 
   private final Gateway gateway;
   private final ArchiveWriter writer;
@@ -30,6 +42,7 @@ public final class LogUpload {
   private final List<DataObject> objects = new ArrayList<>();
   private List<LogChunk.Section> sections = new ArrayList<>();
   private long sectionBytes;
+  private final List<Cursor> longLogs = new ArrayList<>();
 
   /** Chunks are written one at a time, so that {@code objects} is in log order. */
   private Promise<Unit> lastWrite = Promise.done();
@@ -51,14 +64,32 @@ public final class LogUpload {
         IntStream.rangeClosed(request.firstPartitionId(), request.lastPartitionId())
             .boxed()
             .toList();
-    return Parallel.forEach(partitionIds, MAX_READER_COUNT, upload::readPartition)
+    long maxHeldBytes =
+        gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_LOG_PAGES)
+            ? Math.min(
+                MAX_SHORT_LOG_BYTES,
+                gateway.loop().getMemoryBudget().getCapacityBytes() / SHORT_LOG_DIVISOR)
+            : 0;
+    long startTimestamp = request.interval().startTimestamp();
+    return Parallel.forEach(
+            partitionIds,
+            MAX_READER_COUNT,
+            partitionId ->
+                upload.readLog(new Cursor(partitionId, startTimestamp), PAGE_BYTES, maxHeldBytes))
+        .then(
+            _ ->
+                Parallel.forEach(
+                    upload.longLogs,
+                    /* windowSize= */ 1,
+                    cursor -> upload.readLog(cursor, DataObject.TARGET_BYTES / 2, 0)))
         .then(_ -> upload.writeChunk())
         .map(_ -> upload.createResponse());
   }
 
-  private Promise<Unit> readPartition(int partitionId) {
+  private Promise<Unit> readLog(Cursor start, int pageBytes, long maxHeldBytes) {
+    int partitionId = start.partitionId;
     LogInterval interval = request.interval();
-    long[] cursor = {interval.startTimestamp()};
+    long[] cursor = {start.afterTimestamp};
     return Promise.repeatWhile(
         () ->
             gateway
@@ -69,11 +100,16 @@ public final class LogUpload {
                         request.destination().chainId(),
                         cursor[0],
                         interval.endTimestamp(),
-                        PAGE_BYTES))
+                        pageBytes,
+                        maxHeldBytes))
                 .then(
                     response -> {
                       if (!(response instanceof PartitionResponse.LogPage page)) {
                         lostPartitionId = partitionId;
+                        return Promise.of(false);
+                      }
+                      if (page.entries().isEmpty() && page.hasMore()) {
+                        longLogs.add(new Cursor(partitionId, cursor[0]));
                         return Promise.of(false);
                       }
                       startOffset +=

@@ -79,7 +79,7 @@ public final class BlockService {
       return new MetadataResponse.Rejected();
     }
     OpenBlock block = requireNonNull(job.block());
-    return block.idle() && block.batchNumber() == batchNumber
+    return block.idle() && block.batchNumber() == batchNumber && !leadership.hasBackpressure()
         ? new MetadataResponse.BatchFinished(
             leadership.getState().getCatalogVersion(), block.batchError())
         : new MetadataResponse.Pending();

@@ -26,6 +26,7 @@ public final class MetadataLeadership {
   private final Supplier<UnloggedState> unloggedStateSupplier;
   private final ConditionQueue waiters;
   private final SortedMap<Long, Promise<Unit>> proposals = new TreeMap<>();
+  private BooleanSupplier backpressure = () -> false;
   private boolean ended;
 
   MetadataLeadership(
@@ -57,6 +58,16 @@ public final class MetadataLeadership {
 
   public MetadataLog getLog() {
     return log;
+  }
+
+  /** {@code condition} holds, only briefly, while a reader of the log is about to lose commands. */
+  public void setBackpressure(BooleanSupplier condition) {
+    backpressure = condition;
+  }
+
+  /** Returns whether a producer of many large commands should wait. */
+  public boolean hasBackpressure() {
+    return backpressure.getAsBoolean();
   }
 
   /** Completes when {@code command} has been applied. */

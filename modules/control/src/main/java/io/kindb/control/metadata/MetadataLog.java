@@ -80,6 +80,18 @@ public final class MetadataLog {
         .toList();
   }
 
+  /** Returns the share of the log's limit that the commands after {@code timestamp} use. */
+  public double computeUsageAfter(long timestamp) {
+    long byteCount = 0;
+    for (Entry entry : entries.reversed()) {
+      if (entry.timestamp <= timestamp) {
+        break;
+      }
+      byteCount += entry.sizeBytes;
+    }
+    return (double) byteCount / MAX_SIZE_BYTES;
+  }
+
   /**
    * Returns the catalog that describes the held changes of {@code version}, or null without a hold.
    * Only a cascade outlives the successor of its version, and has the same steps under it (I14).

@@ -628,11 +628,23 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
   /**
    * Closes {@code endTimestamp} (L2), and reads about {@code maxBytes} of the entries in {@code
    * (afterTimestamp, endTimestamp]}. The sender's clock must have passed {@code endTimestamp}.
+   *
+   * @param maxHeldBytes if it is positive and the hold covers more, so that one entry may be that
+   *     large, the page has no entries but {@code hasMore}
    */
   @Tag(93)
   @Since(5)
-  record ReadLog(long holderId, long afterTimestamp, long endTimestamp, int maxBytes)
-      implements PartitionRequest<PartitionResponse.LogResponse> {}
+  record ReadLog(
+      long holderId,
+      long afterTimestamp,
+      long endTimestamp,
+      int maxBytes,
+      @Since(6) long maxHeldBytes)
+      implements PartitionRequest<PartitionResponse.LogResponse> {
+    public ReadLog(long holderId, long afterTimestamp, long endTimestamp, int maxBytes) {
+      this(holderId, afterTimestamp, endTimestamp, maxBytes, 0);
+    }
+  }
 
   /**
    * Reads about {@code maxBytes} of the row changes that have committed after {@code

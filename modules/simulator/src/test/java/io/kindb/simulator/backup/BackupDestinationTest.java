@@ -8,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.SimulatedNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +202,67 @@ class BackupDestinationTest {
     backup.simulation.setCallDelay(_ -> 0);
     backup.waitUntil(() -> !backup.getStatus().isRunning());
     assertThat(backup.countRestoredRows(null)).isEqualTo(4);
+  }
+
+  /** The metadata log of a block grows with the square of its statement count. */
+  @Test
+  void largeMigrationLeavesNoGap() {
+    BackupFixture backup = BackupFixture.start(1);
+    SimulatedConnection connection = backup.cluster.connect(0);
+    String columns =
+        IntStream.range(0, 25)
+            .mapToObj("column_%d text"::formatted)
+            .collect(Collectors.joining(", "));
+    int tableCount = 200;
+    for (int index = 0; index < tableCount; index++) {
+      connection.query("CREATE TABLE table_%d (id int PRIMARY KEY, %s)".formatted(index, columns));
+    }
+    backup.startBackup(DAY_SECONDS);
+
+    connection.query("BEGIN");
+    for (int index = 0; index < tableCount; index++) {
+      connection.query("ALTER TABLE table_%d ADD archived_at timestamptz".formatted(index));
+    }
+    connection.query("COMMIT");
+    backup.insertRow();
+    backup.stopBackup();
+
+    assertThat(backup.getStatus().ranges()).hasSize(1);
+    assertThat(backup.countRestoredRows(null)).isEqualTo(1);
+  }
+
+  @Test
+  void logsWithLargeEntriesAreReadOneAtATime() {
+    var backup = new BackupFixture(SimulatedCluster.start(1, 1, 8));
+    SimulatedConnection connection = backup.cluster.connect(0);
+    connection.query(
+        "CREATE TABLE documents (owner_id int, id int, body text, PRIMARY KEY (owner_id, id))");
+    backup.startBackup(DAY_SECONDS);
+    backup.store.setFailureSource(() -> true);
+    backup.simulation.runFor(CATCH_UP_MILLIS);
+    for (int ownerId = 0; ownerId < 4; ownerId++) {
+      connection.query(
+          "INSERT INTO documents SELECT %d, id, repeat('a', 1000000) FROM generate_series(1, 3) id"
+              .formatted(ownerId));
+    }
+    var readMillis = new ArrayList<Long>();
+    backup.simulation.setCallDelay(
+        request -> {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.ReadLog read
+              && read.maxHeldBytes() == 0) {
+            readMillis.add(backup.simulation.getNowMillis());
+            return 100;
+          }
+          return 0;
+        });
+
+    backup.store.setFailureSource(() -> false);
+    backup.stopBackup();
+
+    assertThat(readMillis).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    backup.verifyArchive();
+    assertThat(backup.getStatus().ranges()).hasSize(1);
   }
 
   @Test

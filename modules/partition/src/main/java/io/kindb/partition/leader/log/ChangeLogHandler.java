@@ -141,6 +141,9 @@ public final class ChangeLogHandler {
     if (log.getLastTimestamp() <= request.afterTimestamp()) {
       return Promise.of(new PartitionResponse.LogPage(log.getEndOffset(), List.of(), false));
     }
+    if (request.maxHeldBytes() > 0 && log.getEndOffset() - hold.offset() > request.maxHeldBytes()) {
+      return Promise.of(new PartitionResponse.LogPage(hold.offset(), List.of(), true));
+    }
     return leadership.readSnapshot(
         storage -> {
           var collector = new EntryCollector(request.endTimestamp(), request.maxBytes());
