@@ -1,5 +1,6 @@
 package io.kindb.sql.parser;
 
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Procedure;
@@ -202,8 +203,8 @@ public final class ProcedureParser extends ClauseReader {
     if (names.equals(List.of("record")) && !isWord("[")) {
       return new VariableType.AnyRow();
     }
-    tokenIndex = startIndex;
-    return new VariableType.Named(readType(DECLARATION_WORDS));
+    QualifiedName qualifiedName = names.size() == 2 && !isWord("[") ? convertPath(names) : null;
+tokenIndex = startIndex; return new VariableType.Named(qualifiedName, readType(DECLARATION_WORDS));
   }
 
   private List<Procedure> readStatements() {

@@ -63,7 +63,7 @@ public final class RoutineTypes {
     return table;
   }
 
-  static @Nullable Table findTable(Catalog catalog, NameScope scope, QualifiedName name) {
+  public static @Nullable Table findTable(Catalog catalog, NameScope scope, QualifiedName name) {
     return CatalogRelation.findRelation(catalog, scope, name)
             instanceof CatalogRelation.OfTable(Table table)
         ? table

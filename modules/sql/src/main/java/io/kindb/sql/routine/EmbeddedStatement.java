@@ -1,5 +1,6 @@
 package io.kindb.sql.routine;
 
+import io.kindb.sql.ast.Query;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.NameScope;
@@ -75,7 +76,14 @@ public final class EmbeddedStatement {
     return new BoundPlan(variant.plan, requireNonNull(readParameters(variant, variables)));
   }
 
-  private static Variables recordLookups(VariableScope variables, List<Lookup> lookups) {
+  /** Returns whether {@code query}, which is part of a utility statement, reads one of {@code variables}. */
+public static boolean readsVariable(Query query, Planner planner, NameScope scope, Schema schema, VariableScope variables) {
+  var lookups = new ArrayList<Lookup>();
+  planner.planStatement(query, recordLookups(variables, lookups), scope, () -> schema);
+  return lookups.stream().anyMatch(lookup -> lookup.type != null);
+}
+
+private static Variables recordLookups(VariableScope variables, List<Lookup> lookups) {
     return new Variables() {
       @Override
       public @Nullable BoundExpression findVariable(@Nullable String label, String name) {

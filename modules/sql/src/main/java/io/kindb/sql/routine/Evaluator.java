@@ -29,7 +29,18 @@ final class Evaluator {
   /** A value with its type. */
   record Value(SqlType type, @Nullable Object value) {}
 
-  /** A variable, or one of its fields. */
+  /** The type of a result's rows, with the modifiers of its fields. */
+record RowShape(SqlType type, List<ModifiedType> fieldTypes) {
+  static RowShape of(Result result, String construct) {
+    return new RowShape(getRowType(result, construct), requireNonNull(result.columns()).stream().map(column -> new ModifiedType(column.type(), column.typeModifier())).toList());
+  }
+
+  @Nullable Object[] createNullRow() {
+    return new Object[fieldTypes.size()];
+  }
+}
+
+/** A variable, or one of its fields. */
   private record Destination(Variable variable, @Nullable String fieldName) {}
 
   final StatementHost host;
@@ -153,13 +164,17 @@ final class Evaluator {
   Unit assignRow(
       List<Procedure.Target> targets,
       VariableScope scope,
-      SqlType rowType,
+      RowShape shape,
       @Nullable Object[] row) {
+    SqlType rowType = shape.type;
     Destination first = resolveTarget(targets.getFirst(), scope);
     if (targets.size() == 1 && first.fieldName == null && first.variable.isRow()) {
-      return assignValue(first.variable, new Value(rowType, row));
+      assignValue(first.variable, new Value(rowType, row));
+      first.variable.adoptFieldTypes(shape.fieldTypes);
+      return Unit.VALUE;
     }
-    for (int index = 0; index < targets.size(); index++) {
+
+for (int index = 0; index < targets.size(); index++) {
       assignValue(
           targets.get(index),
           scope,
@@ -219,8 +234,7 @@ final class Evaluator {
   private Variable createVariable(String name, Procedure.VariableType type, VariableScope scope) {
     EvaluationContext context = host.getContext();
     return switch (type) {
-      case Procedure.VariableType.Named(TypeName typeName) -> {
-        Table table =
+      case Procedure.VariableType.Named(QualifiedName qualifiedName, TypeName typeName) -> { Table table = qualifiedName != null ? RoutineTypes.findTable(context.getCatalog(), context.getNameScope(), qualifiedName) :
             RoutineTypes.findRowTable(typeName, context::getCatalog, context.getNameScope());
         yield table != null
             ? Variable.createRow(name, table, null)
@@ -241,7 +255,7 @@ final class Evaluator {
                   names.size() > 2 ? names.getFirst() : null, names.get(names.size() - 2));
           row = createVariable(table.name(), new Procedure.VariableType.TableRow(table), scope);
         }
-        yield new Variable(name, row.getFieldType(row.getFieldIndex(names.getLast())), null);
+        yield row.copyFieldType(name, row.getFieldIndex(names.getLast()));
       }
       default -> new Variable(name, null, null);
     };

@@ -144,7 +144,7 @@ final class Interpreter {
       }
       return recordRowCount(result.rowCount(), isStatic && !result.isUtility());
     }
-    SqlType rowType = Evaluator.getRowType(result, "INTO");
+    var shape = Evaluator.RowShape.of(result, "INTO");
     if (result.rows().isEmpty()
         ? run.isStrict()
         : result.rowCount() > 1 && (run.isStrict() || (isStatic && result.isModification()))) {
@@ -155,9 +155,9 @@ final class Interpreter {
     evaluator.assignRow(
         run.targets(),
         scope,
-        rowType,
+        shape,
         result.rows().isEmpty()
-            ? new Object[rowType.getFields().size()]
+            ? shape.createNullRow()
             : result.rows().getFirst());
     return recordRowCount(isStatic ? Math.min(1, result.rowCount()) : result.rowCount(), isStatic);
   }
@@ -282,18 +282,18 @@ final class Interpreter {
               .runSource(source, scope, RowRequest.ALL)
               .then(
                   result -> {
-                    SqlType rowType = Evaluator.getRowType(result, "FOR");
+                    var shape = Evaluator.RowShape.of(result, "FOR");
                     long sizeBytes = HeapSizes.estimateBatchBytes(result.rows());
                     host.reserveMemory(sizeBytes);
                     if (result.rows().isEmpty()) {
                       evaluator.assignRow(
-                          targets, scope, rowType, new Object[rowType.getFields().size()]);
+                          targets, scope, shape, shape.createNullRow());
                     }
                     return forEachItem(
                             loop,
                             scope,
                             result.rows().iterator(),
-                            row -> evaluator.assignRow(targets, scope, rowType, row))
+                            row -> evaluator.assignRow(targets, scope, shape, row))
                         .andFinally(() -> host.reserveMemory(-sizeBytes));
                   });
       case Iteration.Elements(List<Procedure.Target> targets, Procedure.Sql array) ->

@@ -1,5 +1,6 @@
 package io.kindb.sql.routine;
 
+import io.kindb.catalog.Domain;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.CastContext;
 import io.kindb.sql.expression.EvaluationContext;
@@ -25,7 +26,13 @@ record ValueConverter(TypeCoercer coercer, EvaluationContext context) {
         .evaluate(new Object[] {hasCast ? value : formatValue(value, source)}, context);
   }
 
-  String formatValue(Object value, SqlType type) {
+  /** As above, and tests the result against {@code domain} unless that is null. */
+@Nullable Object convertValue(@Nullable Object value, SqlType source, ModifiedType target, @Nullable Domain domain) {
+  Object converted = convertValue(value, source, target);
+  return domain == null ? converted : coercer.testDomain(new BoundColumn(0, target.type(), target.modifier()), domain).evaluate(new Object[] {converted}, context);
+}
+
+String formatValue(Object value, SqlType type) {
     return context.getOutputStyle().formatValue(type, value);
   }
 }

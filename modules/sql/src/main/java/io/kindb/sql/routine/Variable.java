@@ -1,5 +1,6 @@
 package io.kindb.sql.routine;
 
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
@@ -22,10 +23,16 @@ final class Variable {
 
   private @Nullable ModifiedType type;
 
-  /** For a row of a table, the types of its fields with their modifiers. */
+  /** For a row of a table or of a result, the types of its fields with their modifiers. */
   private List<ModifiedType> fieldTypes = List.of();
 
-  private @Nullable Object value;
+  /** For a row of a table, the columns of its fields. */
+private List<Column> columns = List.of();
+
+/** That of the column whose type this variable has copied. */
+private @Nullable Domain domain;
+
+private @Nullable Object value;
   private long sizeBytes;
 
   /** Without a {@code type}, it is a {@code record}. */
@@ -52,15 +59,34 @@ final class Variable {
             RoutineTypes.createRowType(table),
             values == null ? null : columns.stream().map(column -> values[column.id()]).toArray());
     variable.fieldTypes = columns.stream().map(column -> ModifiedType.of(column.type())).toList();
-    return variable;
-  }
+    variable.columns = columns;
+return variable; }
 
   /** Returns a variable without a value, of this one's type. */
   Variable copyType(String newName) {
     var copy = new Variable(newName, isAnyRow ? null : type, null);
     copy.fieldTypes = fieldTypes;
-    return copy;
+copy.columns = columns;
+copy.domain = domain;
+return copy; }
+
+/** Returns a variable without a value, of the type of one field. */
+Variable copyFieldType(String newName, int index) {
+  var copy = new Variable(newName, getFieldType(index), null);
+  copy.domain = findFieldDomain(index);
+  return copy;
+}
+
+/** Follows the assignment of a result's row. Only a {@code record} takes the types. */
+void adoptFieldTypes(List<ModifiedType> resultTypes) {
+  if (isAnyRow) {
+    fieldTypes = resultTypes;
   }
+}
+
+private @Nullable Domain findFieldDomain(int index) {
+  return columns.isEmpty() ? null : columns.get(index).domain();
+}
 
   SqlType getType() {
     return getModifiedType().type();
@@ -89,11 +115,11 @@ final class Variable {
    */
   long assignValue(SqlType sourceType, @Nullable Object newValue, ValueConverter converter) {
     if (isAnyRow && sourceType.isRow()) {
-      type = new ModifiedType(sourceType, -1);
-      return setValue(newValue);
+      fieldTypes = List.of();
+type = new ModifiedType(sourceType, -1); return setValue(newValue);
     }
     if (!isRow()) {
-      return setValue(converter.convertValue(newValue, sourceType, getModifiedType()));
+      return setValue(converter.convertValue(newValue, sourceType, getModifiedType(), domain));
     }
     if (newValue == null) {
       return setValue(null);
@@ -109,7 +135,7 @@ final class Variable {
     for (int index = 0; index < Math.min(fields.length, source.length); index++) {
       fields[index] =
           converter.convertValue(
-              source[index], sourceType.getFields().get(index).type(), getFieldType(index));
+              source[index], sourceType.getFields().get(index).type(), getFieldType(index), sourceType == getType() ? null : findFieldDomain(index));
     }
     return setValue(fields);
   }
@@ -120,7 +146,7 @@ final class Variable {
     int index = getFieldIndex(fieldName);
     @Nullable Object[] fields =
         value == null ? new Object[getType().getFields().size()] : ((Object[]) value).clone();
-    fields[index] = converter.convertValue(newValue, sourceType, getFieldType(index));
+    fields[index] = converter.convertValue(newValue, sourceType, getFieldType(index), findFieldDomain(index));
     return setValue(fields);
   }
 
@@ -134,7 +160,7 @@ final class Variable {
     return index;
   }
 
-  ModifiedType getFieldType(int index) {
+  private ModifiedType getFieldType(int index) {
     return fieldTypes.isEmpty()
         ? new ModifiedType(getType().getFields().get(index).type(), -1)
         : fieldTypes.get(index);

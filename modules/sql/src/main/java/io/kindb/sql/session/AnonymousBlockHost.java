@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.ast.DdlCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -59,8 +60,11 @@ final class AnonymousBlockHost extends RoutineHost {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot be executed from a function");
     }
-    if (statement instanceof DdlStatement
-        || statement instanceof SessionStatement.SetParameter
+    if (statement instanceof DdlStatement ddl && ddl.command() instanceof DdlCommand.CreateTableAs create
+ && EmbeddedStatement.readsVariable(create.query(), session.engine.getPlanner(), state.getNameScope(), getSchema(), variables)) {
+ throw SqlException.createUnsupported("a variable in CREATE TABLE AS").withField(SqlException.Field.HINT, "Create the table, and then insert its rows.");
+}
+if (statement instanceof DdlStatement || statement instanceof SessionStatement.SetParameter
         || statement instanceof SessionStatement.ResetParameter
         || statement instanceof SessionStatement.SetConstraints) {
       return dispatcher.apply(statement).map(_ -> Result.EMPTY);
@@ -110,16 +114,17 @@ final class AnonymousBlockHost extends RoutineHost {
     return new SessionEvaluation(session.engine.getServices(), state) {
       @Override
       public Catalog getCatalog() {
-        Schema staged = block.findStagedSchema();
-        return (staged != null
-                ? staged
-                : requireNonNull(session.engine.getSchemas().findLatestSchema()))
-            .getCatalog(getNameScope().databaseId());
-      }
-    };
-  }
+        return getSchema().getCatalog(getNameScope().databaseId());
+}
+};
+}
 
-  @Override
+private Schema getSchema() {
+Schema staged = block.findStagedSchema();
+return staged != null ? staged : requireNonNull(session.engine.getSchemas().findLatestSchema());
+}
+
+@Override
   void acceptNotice(boolean isWarning, SqlException notice) {
     session.holdNotice(isWarning, notice);
     session.sendNotices();

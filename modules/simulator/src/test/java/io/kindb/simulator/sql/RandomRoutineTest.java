@@ -1,0 +1,72 @@
+package io.kindb.simulator.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.testing.PostgresServer;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs each {@link RoutineScript} on PostgreSQL and on KinDB, for odd seeds beside unrelated schema
+ * changes. {@code -Droutines.seeds=N} sets the number of scripts, and {@code -Droutines.firstSeed=N}
+ * the first seed.
+ */
+class RandomRoutineTest {
+  private static final int CASE_COUNT = 50;
+  
+
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void functionsAndTriggersGivePostgresResults(long seed) throws SQLException {
+    String script =
+        RandomScript.formatScript(new RoutineScript(seed).generateStatements(CASE_COUNT));
+    List<String> expected;
+    try (var postgres = new PostgresTarget(POSTGRES.getJdbcUrl())) {
+      expected = runScript(script, postgres);
+    }
+    assertThat(expected).filteredOn(outcome -> outcome.startsWith("statement error")).isEmpty();
+
+    SimulatedCluster cluster = SimulatedCluster.start(seed, 1, 4);
+    cluster.waitUntilLatestVersionIsActive();
+    if (seed % 2 == 1) {
+      SimulatedConnection migration = cluster.connect(0);
+      Promise.repeatWhile(
+          () ->
+              migration
+                  .execute("CREATE TABLE unrelated (id serial PRIMARY KEY)")
+                  .then(_ -> migration.execute("DROP TABLE IF EXISTS unrelated"))
+                  .map(_ -> true));
+    }
+    List<String> actual =
+        runScript(script, new SimulatedTarget(cluster, SimulatedTarget.Protocol.SIMPLE));
+    for (int index = 0; index < expected.size(); index++) {
+      assertThat(actual.get(index))
+          .as("%s", listDefinitions(expected.subList(0, index)))
+          .isEqualTo(expected.get(index));
+    }
+  }
+
+  /** Returns the records of the last case in {@code records}, without its first. */
+private static String listDefinitions(List<String> records) {
+  return String.join("\n", records.reversed().stream().takeWhile(record -> !record.contains("TRUNCATE")).toList().reversed());
+}
+
+/** Returns each statement with its outcome. */
+  private static List<String> runScript(String script, ScriptTarget target) {
+    return List.of(SqlScript.runScript(script, target).split("\n\n"));
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("routines.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("routines.seeds", 6));
+  }
+}
