@@ -1,5 +1,7 @@
 package io.kindb.simulator.sql;
 
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.runtime.Unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Promise;
@@ -35,27 +37,40 @@ class RandomRoutineTest {
     }
     assertThat(expected).filteredOn(outcome -> outcome.startsWith("statement error")).isEmpty();
 
-    SimulatedCluster cluster = SimulatedCluster.start(seed, 1, 4);
-    cluster.waitUntilLatestVersionIsActive();
-    if (seed % 2 == 1) {
-      SimulatedConnection migration = cluster.connect(0);
-      Promise.repeatWhile(
-          () ->
-              migration
-                  .execute("CREATE TABLE unrelated (id serial PRIMARY KEY)")
-                  .then(_ -> migration.execute("DROP TABLE IF EXISTS unrelated"))
-                  .map(_ -> true));
-    }
-    List<String> actual =
-        runScript(script, new SimulatedTarget(cluster, SimulatedTarget.Protocol.SIMPLE));
-    for (int index = 0; index < expected.size(); index++) {
+    // One partition returns its rows in key order.
+SimulatedCluster cluster = SimulatedCluster.start(seed, 1, 1);
+cluster.waitUntilLatestVersionIsActive();
+ScriptTarget target = new SimulatedTarget(cluster, SimulatedTarget.Protocol.SIMPLE);
+List<String> actual = runScript(script, seed % 2 == 0 ? target : addSchemaChanges(cluster, target));
+
+for (int index = 0; index < expected.size(); index++) {
       assertThat(actual.get(index))
           .as("%s", listDefinitions(expected.subList(0, index)))
           .isEqualTo(expected.get(index));
     }
   }
 
-  /** Returns the records of the last case in {@code records}, without its first. */
+  /** Returns a target that creates and drops another table for as long as a generated statement runs. */
+private static ScriptTarget addSchemaChanges(SimulatedCluster cluster, ScriptTarget target) {
+  SimulatedConnection migration = cluster.connect(0);
+  return (connectionName, sql, copyData) -> {
+    if (!sql.endsWith(RoutineScript.MARKER)) {
+      return target.execute(connectionName, sql, copyData);
+    }
+    var outcome = new Promise<Outcome>();
+    Promise<Unit> changes = Promise.repeatWhile(
+          () ->
+              migration
+                  .execute("CREATE TABLE unrelated (id serial PRIMARY KEY)")
+                  .then(_ -> migration.execute("DROP TABLE unrelated"))
+                  .map(SqlResult::requireSuccess).map(_ -> !outcome.isDone()));
+    outcome.complete(target.execute(connectionName, sql, copyData));
+    cluster.getSimulation().await(changes);
+    return outcome.getValue();
+  };
+}
+
+/** Returns the records of the last case in {@code records}, without its first. */
 private static String listDefinitions(List<String> records) {
   return String.join("\n", records.reversed().stream().takeWhile(record -> !record.contains("TRUNCATE")).toList().reversed());
 }

@@ -14,7 +14,10 @@ import java.util.random.RandomGenerator;
  * such a case observe only their own row.
  */
 final class RoutineScript {
-  private static final List<String> SCHEMA =
+  /** Ends the statement of each case. */
+static final String MARKER = " -- case";
+
+private static final List<String> SCHEMA =
       List.of(
           "CREATE TABLE parents (id int PRIMARY KEY)",
           """
@@ -53,7 +56,7 @@ final class RoutineScript {
       }
       String statement = wrapStatement(hasActions ? generateAction() : generateWrite(), definitions);
       statements.addAll(definitions);
-      statements.add(statement);
+      statements.add(statement + MARKER);
       statements.add("SELECT * FROM items ORDER BY id");
       statements.add("SELECT entry FROM log ORDER BY entry COLLATE \"C\"");
       statements.add("SELECT current_setting('app.mark')");
@@ -100,8 +103,8 @@ final class RoutineScript {
 
   private String generateEffect(String operand) {
     return switch (random.nextInt(4)) {
-      case 0 -> "";
-      case 1, 2 -> "INSERT INTO log SELECT concat_ws(' ', count(*), %s) FROM log;".formatted(operand);
+      // It lets a concurrent schema change complete.
+case 0 -> pick("", "PERFORM pg_sleep(0.003);"); case 1, 2 -> "INSERT INTO log SELECT concat_ws(' ', count(*), %s) FROM log;".formatted(operand);
       default -> "PERFORM set_config('app.mark', (%s)::text, false);".formatted(operand);
     };
   }

@@ -34,7 +34,17 @@ class StatementYieldTest extends MemoryTestBase {
     assertThat(measureTurnBytes(sql.formatted(50)).getSum()).isLessThan(5 * singleRunBytes);
   }
 
-  private void checkYields(String sql) {
+  @Test
+void loopsOverLargeValuesYield() {
+  String body = "BEGIN FOR step IN 1..40 LOOP PERFORM length(repeat('x', 1000000 + step)); END LOOP; END";
+  cluster.waitUntilLatestVersionIsActive();
+  client.executeQuery("CREATE FUNCTION run_loop() RETURNS void LANGUAGE plpgsql AS $$ %s $$".formatted(body));
+
+  checkYields("DO $$ %s $$".formatted(body));
+  checkYields("SELECT run_loop()");
+}
+
+private void checkYields(String sql) {
     LongSummaryStatistics iterationBytes = measureTurnBytes(sql);
 
     assertThat(iterationBytes.getMax()).isLessThan(iterationBytes.getSum() / 4);
