@@ -27,7 +27,7 @@ final class NameConverter {
 
   private NameConverter() {}
 
-  private static boolean hasUnknownSchema(QualifiedName name) {
+  static boolean hasUnknownSchema(QualifiedName name) {
     return name.schema() != null && !SCHEMA_NAMES.contains(name.schema());
   }
 

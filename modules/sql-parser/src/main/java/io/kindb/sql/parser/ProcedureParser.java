@@ -204,6 +204,10 @@ public final class ProcedureParser extends ClauseReader {
       return new VariableType.AnyRow();
     }
     QualifiedName qualifiedName = names.size() == 2 && !isWord("[") ? convertPath(names) : null;
+// Any other schema has no types but those of its tables.
+if (qualifiedName != null && NameConverter.hasUnknownSchema(qualifiedName)) {
+ return new VariableType.TableRow(qualifiedName);
+}
 tokenIndex = startIndex; return new VariableType.Named(qualifiedName, readType(DECLARATION_WORDS));
   }
 

@@ -66,8 +66,7 @@ final class RoutineAnalyzer {
       // SECURITY DEFINER sets current_user, as a SET clause would.
       boolean hasSetClause = !routine.settings().isEmpty() || routine.isSecurityDefiner();
       pendingSources.add(new Source(routine.body(), isVolatile, hasSetClause));
-      addDefaults(
-          routine.parameters().stream().map(Routine.Parameter::defaultExpression), isBelowVolatile);
+      addDefaults(routine.parameters().stream().map(Routine.Parameter::defaultExpression), isBelowVolatile);
     }
   }
 

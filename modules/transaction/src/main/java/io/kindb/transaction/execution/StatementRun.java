@@ -92,7 +92,10 @@ public final class StatementRun<T> {
   /** Yields whether another attempt follows. */
   private Promise<Boolean> runAttempt() {
     settings.cancellation().throwIfCancelled();
-    Schema schema = state.getTransactionSchema().selectSchema(kind);
+    if (!isNested) {
+state.clearConfirmedCaller();
+}
+Schema schema = state.getTransactionSchema().selectSchema(kind);
     writeAttempt = null;
     state.beginAttempt(settings, mode.isLocking(), kind == CompletionMode.AUTOCOMMIT);
     return Promise.start(() -> runBody(schema))
