@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomRoutineTest {
   private static final int CASE_COUNT = 50;
+
   
 
   @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
@@ -63,7 +64,7 @@ private static ScriptTarget addSchemaChanges(SimulatedCluster cluster, ScriptTar
               migration
                   .execute("CREATE TABLE unrelated (id serial PRIMARY KEY)")
                   .then(_ -> migration.execute("DROP TABLE unrelated"))
-                  .map(SqlResult::requireSuccess).map(_ -> !outcome.isDone()));
+                  .map(SqlResult::requireSuccess).then(_ -> migration.execute("SELECT pg_sleep(0.02)")).map(_ -> !outcome.isDone()));
     outcome.complete(target.execute(connectionName, sql, copyData));
     cluster.getSimulation().await(changes);
     return outcome.getValue();

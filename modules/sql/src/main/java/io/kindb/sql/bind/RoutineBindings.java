@@ -157,7 +157,7 @@ public final class RoutineBindings {
   }
 
   /**
-   * Returns whether {@code condition} calls a function that sees its statement's earlier writes. As
+   * Returns whether {@code condition} calls a function that can observe or affect the writes of its statement. As
    * in PostgreSQL, one that is declared to be the same for all rows precedes them.
    */
   boolean observesWrites(BoundExpression condition) {
@@ -168,8 +168,7 @@ public final class RoutineBindings {
         .anyMatch(
             slot ->
                 slot instanceof RoutineCall call
-                    && (readsRow || call.routine().isVolatile())
-                    && call.effects().volatileAccess() != Routine.Access.NONE);
+                    && (call.routine().isVolatile() ? call.effects().dependsOnOrder() : readsRow && call.effects().volatileAccess() != Routine.Access.NONE));
   }
 
   private RoutineAnalyzer getAnalyzer() {

@@ -25,7 +25,7 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
   public RowSource open(Frame frame, long rowLimit) {
     int handleIndex = table.getTable().columns().size();
     RowSource targets =
-        frame.getRowAccess().locksWrites()
+        locker.locksTargets(frame)
             ? TargetRows.open(
                 frame,
                 input,

@@ -354,15 +354,14 @@ public final class Frame extends FrameMemory {
     Effects effects = Effects.collectEffects(execution.getSlots(), expressions);
     return effects.requiresSingleRows(execution)
         || ((callsOnDemand || execution.ordersRows()) && !effects.calls().isEmpty())
-        || (execution.ordersRows() && expressions.stream().anyMatch(Frame::usesSettings))
+        || (execution.ordersSettings() && expressions.stream().anyMatch(Frame::mayUseSettings))
         || (changesSettingsOnDemand && expressions.stream().anyMatch(Frame::mayChangeSettings));
   }
 
-  private static boolean usesSettings(BoundExpression expression) {
+  private static boolean mayUseSettings(BoundExpression expression) {
     return expression.containsMatch(
         node ->
-            node instanceof BoundCall call
-                && SETTING_FUNCTION_NAMES.contains(call.function().signature().name()));
+            node instanceof BoundSlot || (node instanceof BoundCall call && SETTING_FUNCTION_NAMES.contains(call.function().signature().name())));
   }
 
   /** A slot can be a subquery that calls {@code set_config}. */

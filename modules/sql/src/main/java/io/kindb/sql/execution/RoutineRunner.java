@@ -37,8 +37,7 @@ public interface RoutineRunner {
     }
   }
 
-  /** See {@link RoutineUse#ordersRows}. */
-  boolean ordersRows();
+  RoutineUse getUse();
 
   /**
    * Returns false if the plan belongs to one of several concurrent calls. The calls in progress

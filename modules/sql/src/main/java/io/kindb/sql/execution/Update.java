@@ -37,7 +37,7 @@ public record Update(
           .mapBatches(batch -> backfillRows(frame, backfill, batch));
     }
     RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
-    if (frame.getRowAccess().locksWrites()) {
+    if (locker.locksTargets(frame)) {
       return TargetRows.open(
           frame,
           input,

@@ -81,9 +81,7 @@ final class RoutineCalls implements RoutineRunner {
   }
 
   @Override
-  public boolean ordersRows() {
-    return use.ordersRows();
-  }
+  public RoutineUse getUse() { return use; }
 
   @Override
   public StatementSettings createStatementSettings() {

@@ -192,9 +192,7 @@ final class StatementNesting implements NestedStatements {
     Set<Integer> tableIds = Set.copyOf(uncheckedTableIds);
     uncheckedTableIds.clear();
     WriteScope scope = state.createCheckScope(attempt.schema, attempt::checkRunning);
-    if (attempt.getKeyReader().isVersionConfirmed()) {
-      scope.keys().getFence().recordConfirmation();
-    }
+    
     var request =
         new CheckRequest(
             CheckMode.STATEMENT,
