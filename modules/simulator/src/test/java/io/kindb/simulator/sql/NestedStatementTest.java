@@ -95,7 +95,8 @@ class NestedStatementTest extends TwoClientTestBase {
     assertThat(insert.isDone()).isFalse();
     simulation.await(insert).requireSuccess();
 
-    assertThat(client.query("SELECT count(*), max(id) FROM audit")).containsExactly(List.of(5L, 5L));
+    assertThat(client.query("SELECT count(*), max(id) FROM audit"))
+        .containsExactly(List.of(5L, 5L));
   }
 
   @ParameterizedTest

@@ -15,9 +15,9 @@ import java.util.random.RandomGenerator;
  */
 final class RoutineScript {
   /** Ends the statement of each case. */
-static final String MARKER = " -- case";
+  static final String MARKER = " -- case";
 
-private static final List<String> SCHEMA =
+  private static final List<String> SCHEMA =
       List.of(
           "CREATE TABLE parents (id int PRIMARY KEY)",
           """
@@ -54,7 +54,8 @@ private static final List<String> SCHEMA =
       for (String name : List.of("first_trigger", "second_trigger").subList(0, random.nextInt(3))) {
         definitions.add(generateTrigger(name, hasActions));
       }
-      String statement = wrapStatement(hasActions ? generateAction() : generateWrite(), definitions);
+      String statement =
+          wrapStatement(hasActions ? generateAction() : generateWrite(), definitions);
       statements.addAll(definitions);
       statements.add(statement + MARKER);
       statements.add("SELECT * FROM items ORDER BY id");
@@ -72,7 +73,9 @@ private static final List<String> SCHEMA =
     // PostgreSQL inlines an SQL function of one statement, which then has its caller's snapshot.
     String body =
         switch (random.nextInt(4)) {
-          case 0 -> "sql AS $$ SELECT 0; %s SELECT %s $$".formatted(effect.replace("PERFORM", "SELECT"), value);
+          case 0 ->
+              "sql AS $$ SELECT 0; %s SELECT %s $$"
+                  .formatted(effect.replace("PERFORM", "SELECT"), value);
           case 1 ->
               """
               plpgsql AS $$ DECLARE result int; BEGIN %s result := %s; RETURN result + 0 / (x %% 2);
@@ -93,7 +96,9 @@ private static final List<String> SCHEMA =
     return switch (random.nextInt(callsInner ? 8 : 5)) {
       case 0 -> operand + " + 1";
       case 1 -> "(SELECT count(*) FROM items)::int";
-      case 2 -> "(SELECT coalesce(sum(value), 0) %% 97 FROM items WHERE id <> %s)::int".formatted(operand);
+      case 2 ->
+          "(SELECT coalesce(sum(value), 0) %% 97 FROM items WHERE id <> %s)::int"
+              .formatted(operand);
       case 3 -> "(SELECT count(*) FROM log)::int";
       case 4 -> "current_setting('app.mark')::int + " + operand;
       case 5 -> "(SELECT sum(inner_result) FROM inner_results)::int";
@@ -104,7 +109,9 @@ private static final List<String> SCHEMA =
   private String generateEffect(String operand) {
     return switch (random.nextInt(4)) {
       // It lets a concurrent schema change complete.
-case 0 -> pick("", "PERFORM pg_sleep(0.003);"); case 1, 2 -> "INSERT INTO log SELECT concat_ws(' ', count(*), %s) FROM log;".formatted(operand);
+      case 0 -> pick("", "PERFORM pg_sleep(0.003);");
+      case 1, 2 ->
+          "INSERT INTO log SELECT concat_ws(' ', count(*), %s) FROM log;".formatted(operand);
       default -> "PERFORM set_config('app.mark', (%s)::text, false);".formatted(operand);
     };
   }
@@ -112,22 +119,38 @@ case 0 -> pick("", "PERFORM pg_sleep(0.003);"); case 1, 2 -> "INSERT INTO log SE
   private String generateTrigger(String name, boolean observesOnlyRow) {
     String timing = pick("BEFORE", "BEFORE", "AFTER", "DEFERRED");
     String events =
-        pick("INSERT OR UPDATE OR DELETE", "INSERT OR UPDATE", "UPDATE", "UPDATE OF value, author_id", "UPDATE OF doubled", "DELETE");
+        pick(
+            "INSERT OR UPDATE OR DELETE",
+            "INSERT OR UPDATE",
+            "UPDATE",
+            "UPDATE OF value, author_id",
+            "UPDATE OF doubled",
+            "DELETE");
     String rowId = "coalesce(NEW.id, OLD.id)";
     String condition =
-        pick("true", "true", (events.equals("DELETE") ? "OLD" : "NEW") + ".value <> 2", "current_setting('app.mark')::int % 2 = 0");
-    String value = observesOnlyRow ? "OLD.value + 1" : pick("outer_call(%s)".formatted(rowId), generateValue(rowId, true));
+        pick(
+            "true",
+            "true",
+            (events.equals("DELETE") ? "OLD" : "NEW") + ".value <> 2",
+            "current_setting('app.mark')::int % 2 = 0");
+    String value =
+        observesOnlyRow
+            ? "OLD.value + 1"
+            : pick("outer_call(%s)".formatted(rowId), generateValue(rowId, true));
     var body = new StringBuilder();
     // A cascade refuses a BEFORE DELETE trigger that writes.
-    if (!(observesOnlyRow && timing.equals("BEFORE") && events.contains("DELETE")) && random.nextBoolean()) {
+    if (!(observesOnlyRow && timing.equals("BEFORE") && events.contains("DELETE"))
+        && random.nextBoolean()) {
       body.append(
           "INSERT INTO log VALUES (concat_ws(' ', TG_NAME, TG_OP, OLD.id, OLD.value, OLD.author_id, OLD.reviewer_id, NEW.value, NEW.author_id, %s));"
               .formatted(value));
     }
     if (!observesOnlyRow) {
-      body.append(generateEffect(rowId)).append(pick("", "", "IF %s = 2 THEN RETURN NULL; END IF;".formatted(rowId)));
+      body.append(generateEffect(rowId))
+          .append(pick("", "", "IF %s = 2 THEN RETURN NULL; END IF;".formatted(rowId)));
     }
-    body.append("IF TG_OP = 'DELETE' THEN RETURN OLD; END IF;").append(pick("", "NEW.value := %s;".formatted(value)));
+    body.append("IF TG_OP = 'DELETE' THEN RETURN OLD; END IF;")
+        .append(pick("", "NEW.value := %s;".formatted(value)));
     return """
         CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %2$s RETURN NEW; END $$;
         CREATE %3$s TRIGGER %1$s %4$s %5$s ON items %6$s FOR EACH ROW WHEN (%7$s) EXECUTE FUNCTION %1$s()"""
@@ -147,26 +170,44 @@ case 0 -> pick("", "PERFORM pg_sleep(0.003);"); case 1, 2 -> "INSERT INTO log SE
   }
 
   private String generateWrite() {
-    String condition = pick("true", "id > 1", "outer_call(id) % 2 = 0", "outer_call(id) > 2");
+    String condition =
+        pick(
+            "true",
+            "id > 1",
+            "id = 2 AND outer_call(id) % 2 = 0",
+            "outer_call(id) % 2 = 0",
+            "outer_call(id) > 2");
     String returning = pick("", " RETURNING id, " + generateCall("id"));
     String rows =
         pick(
-            "SELECT g, %s FROM generate_series(%%d, 8) g".formatted(generateCall("g").replace("%", "%%")),
+            "SELECT g, %s FROM generate_series(%%d, 8) g"
+                .formatted(generateCall("g").replace("%", "%%")),
             "VALUES (%d, 1), (7, 2), (8, 3)");
     return switch (random.nextInt(6)) {
       case 0 -> "INSERT INTO items (id, value) " + rows.formatted(6) + returning;
       case 1 ->
           "INSERT INTO items (id, value) %s ON CONFLICT (id) DO %s%s"
-              .formatted(rows.formatted(4), pick("NOTHING", "UPDATE SET value = " + generateCall("items.id")), returning);
-      case 2, 3 -> "UPDATE items SET value = %s WHERE %s%s".formatted(generateCall("id"), condition, returning);
+              .formatted(
+                  rows.formatted(4),
+                  pick("NOTHING", "UPDATE SET value = " + generateCall("items.id")),
+                  returning);
+      case 2, 3 ->
+          "UPDATE items SET value = %s WHERE %s%s"
+              .formatted(generateCall("id"), condition, returning);
       case 4 -> "DELETE FROM items WHERE " + condition + returning;
       default ->
-          "SELECT id, %s FROM generate_series(1, 4) id WHERE %s".formatted(generateCall("id"), condition);
+          "SELECT id, %s FROM generate_series(1, 4) id WHERE %s"
+              .formatted(generateCall("id"), condition);
     };
   }
 
   private String generateCall(String operand) {
-    return pick("%s", "outer_call(%s)", "outer_call(%s)", "inner_call(%s)", "outer_call(%s) + current_setting('app.mark')::int")
+    return pick(
+            "%s",
+            "outer_call(%s)",
+            "outer_call(%s)",
+            "inner_call(%s)",
+            "outer_call(%s) + current_setting('app.mark')::int")
         .formatted(operand);
   }
 
@@ -181,7 +222,9 @@ case 0 -> pick("", "PERFORM pg_sleep(0.003);"); case 1, 2 -> "INSERT INTO log SE
       case 0 -> sql;
       case 1 -> "DO $$ %s END $$".formatted(code);
       case 2 -> {
-        definitions.add("CREATE FUNCTION run_statement() RETURNS int LANGUAGE plpgsql AS $$ %s RETURN 0; END $$".formatted(code));
+        definitions.add(
+            "CREATE FUNCTION run_statement() RETURNS int LANGUAGE plpgsql AS $$ %s RETURN 0; END $$"
+                .formatted(code));
         yield "SELECT run_statement()";
       }
       default -> {

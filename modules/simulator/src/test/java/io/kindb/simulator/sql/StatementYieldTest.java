@@ -35,16 +35,18 @@ class StatementYieldTest extends MemoryTestBase {
   }
 
   @Test
-void loopsOverLargeValuesYield() {
-  String body = "BEGIN FOR step IN 1..40 LOOP PERFORM length(repeat('x', 1000000 + step)); END LOOP; END";
-  cluster.waitUntilLatestVersionIsActive();
-  client.executeQuery("CREATE FUNCTION run_loop() RETURNS void LANGUAGE plpgsql AS $$ %s $$".formatted(body));
+  void loopsOverLargeValuesYield() {
+    String body =
+        "BEGIN FOR step IN 1..40 LOOP PERFORM length(repeat('x', 1000000 + step)); END LOOP; END";
+    cluster.waitUntilLatestVersionIsActive();
+    client.executeQuery(
+        "CREATE FUNCTION run_loop() RETURNS void LANGUAGE plpgsql AS $$ %s $$".formatted(body));
 
-  checkYields("DO $$ %s $$".formatted(body));
-  checkYields("SELECT run_loop()");
-}
+    checkYields("DO $$ %s $$".formatted(body));
+    checkYields("SELECT run_loop()");
+  }
 
-private void checkYields(String sql) {
+  private void checkYields(String sql) {
     LongSummaryStatistics iterationBytes = measureTurnBytes(sql);
 
     assertThat(iterationBytes.getMax()).isLessThan(iterationBytes.getSum() / 4);

@@ -149,18 +149,25 @@ class TriggerTest extends TwoClientTestBase {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"CREATE INDEX ON tasks (updated_at) WHERE id > 0", "ALTER TABLE tasks ADD CHECK (updated_at > '2001-01-01')"})
-void deleteWhoseStepsWouldSkipATimestampTriggerCannotCommit(String change) {
-  client.query("CREATE TRIGGER touch BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION touch()");
-  client.query("INSERT INTO tasks (reviewer_id) VALUES (1)");
-  client.query("BEGIN; DELETE FROM users WHERE id = 1");
-  otherClient.query(change);
+  @ValueSource(
+      strings = {
+        "CREATE INDEX ON tasks (updated_at) WHERE id > 0",
+        "ALTER TABLE tasks ADD CHECK (updated_at > '2001-01-01')"
+      })
+  void deleteWhoseStepsWouldSkipATimestampTriggerCannotCommit(String change) {
+    client.query(
+        "CREATE TRIGGER touch BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION touch()");
+    client.query("INSERT INTO tasks (reviewer_id) VALUES (1)");
+    client.query("BEGIN; DELETE FROM users WHERE id = 1");
+    otherClient.query(change);
 
-  assertThat(client.awaitResult("COMMIT").getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
-  assertThat(countRows("tasks WHERE reviewer_id = 1")).isOne();
-}
+    assertThat(client.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(countRows("tasks WHERE reviewer_id = 1")).isOne();
+  }
 
-@Test void timestampTriggerThatCanFailRefusesTheDelete() {
+  @Test
+  void timestampTriggerThatCanFailRefusesTheDelete() {
     client.query(
         "CREATE TRIGGER touch BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION touch()");
     client.query(

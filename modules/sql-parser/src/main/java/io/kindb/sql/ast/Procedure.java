@@ -30,7 +30,9 @@ public sealed interface Procedure {
 
   /** The declared type of a variable. */
   sealed interface VariableType {
-    /** A type by its name. {@code qualifiedName} is set if that has a schema, and may be a table's. */
+    /**
+     * A type by its name. {@code qualifiedName} is set if that has a schema, and may be a table's.
+     */
     record Named(@Nullable QualifiedName qualifiedName, TypeName name) implements VariableType {}
 
     /** {@code names%TYPE}, of a column or a variable. */

@@ -1,6 +1,5 @@
 package io.kindb.sql.parser;
 
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Procedure;
@@ -9,6 +8,7 @@ import io.kindb.sql.ast.Procedure.Source;
 import io.kindb.sql.ast.Procedure.Sql;
 import io.kindb.sql.ast.Procedure.Target;
 import io.kindb.sql.ast.Procedure.VariableType;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -204,11 +204,12 @@ public final class ProcedureParser extends ClauseReader {
       return new VariableType.AnyRow();
     }
     QualifiedName qualifiedName = names.size() == 2 && !isWord("[") ? convertPath(names) : null;
-// Any other schema has no types but those of its tables.
-if (qualifiedName != null && NameConverter.hasUnknownSchema(qualifiedName)) {
- return new VariableType.TableRow(qualifiedName);
-}
-tokenIndex = startIndex; return new VariableType.Named(qualifiedName, readType(DECLARATION_WORDS));
+    // Any other schema has no types but those of its tables.
+    if (qualifiedName != null && NameConverter.hasUnknownSchema(qualifiedName)) {
+      return new VariableType.TableRow(qualifiedName);
+    }
+    tokenIndex = startIndex;
+    return new VariableType.Named(qualifiedName, readType(DECLARATION_WORDS));
   }
 
   private List<Procedure> readStatements() {

@@ -84,15 +84,22 @@ final class ModifyBinder {
             locker,
             target.bindConstraints(),
             newValues,
-            target.recordWrite(Trigger.Event.UPDATE) || returnsRows);
+            target.recordWrite(Trigger.Event.UPDATE) || needsRows(returnsRows));
     return new BoundWrite(update, scope);
+  }
+
+  /** A write by key that reads no row would not test the late conjuncts. */
+  private boolean needsRows(boolean returnsRows) {
+    return returnsRows || !locker.lateConjuncts().isEmpty();
   }
 
   BoundWrite planDelete(boolean returnsRows) {
 
     return new BoundWrite(
         new DeleteNode(
-            matchingRows, locker, target.recordWrite(Trigger.Event.DELETE) || returnsRows),
+            matchingRows,
+            locker,
+            target.recordWrite(Trigger.Event.DELETE) || needsRows(returnsRows)),
         scope);
   }
 }

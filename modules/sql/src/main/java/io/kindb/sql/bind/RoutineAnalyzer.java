@@ -66,7 +66,8 @@ final class RoutineAnalyzer {
       // SECURITY DEFINER sets current_user, as a SET clause would.
       boolean hasSetClause = !routine.settings().isEmpty() || routine.isSecurityDefiner();
       pendingSources.add(new Source(routine.body(), isVolatile, hasSetClause));
-      addDefaults(routine.parameters().stream().map(Routine.Parameter::defaultExpression), isBelowVolatile);
+      addDefaults(
+          routine.parameters().stream().map(Routine.Parameter::defaultExpression), isBelowVolatile);
     }
   }
 

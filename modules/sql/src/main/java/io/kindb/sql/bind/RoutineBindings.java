@@ -157,8 +157,8 @@ public final class RoutineBindings {
   }
 
   /**
-   * Returns whether {@code condition} calls a function that can observe or affect the writes of its statement. As
-   * in PostgreSQL, one that is declared to be the same for all rows precedes them.
+   * Returns whether {@code condition} calls a function that can observe or affect the writes of its
+   * statement. As in PostgreSQL, one that is declared to be the same for all rows precedes them.
    */
   boolean observesWrites(BoundExpression condition) {
     boolean readsRow = !context.getSlots().collectColumns(List.of(condition)).isEmpty();
@@ -168,7 +168,9 @@ public final class RoutineBindings {
         .anyMatch(
             slot ->
                 slot instanceof RoutineCall call
-                    && (call.routine().isVolatile() ? call.effects().dependsOnOrder() : readsRow && call.effects().volatileAccess() != Routine.Access.NONE));
+                    && (call.routine().isVolatile()
+                        ? call.effects().dependsOnOrder()
+                        : readsRow && call.effects().volatileAccess() != Routine.Access.NONE));
   }
 
   private RoutineAnalyzer getAnalyzer() {

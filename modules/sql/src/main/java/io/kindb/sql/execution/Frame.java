@@ -361,7 +361,9 @@ public final class Frame extends FrameMemory {
   private static boolean mayUseSettings(BoundExpression expression) {
     return expression.containsMatch(
         node ->
-            node instanceof BoundSlot || (node instanceof BoundCall call && SETTING_FUNCTION_NAMES.contains(call.function().signature().name())));
+            node instanceof BoundSlot
+                || (node instanceof BoundCall call
+                    && SETTING_FUNCTION_NAMES.contains(call.function().signature().name())));
   }
 
   /** A slot can be a subquery that calls {@code set_config}. */

@@ -69,15 +69,18 @@ public record RowLocker(
     return new RowLocker(tables, outerJoins, condition, semiJoinKeys, conjuncts);
   }
 
-  /** Returns whether the attempt locks its targets. Only such an attempt tests {@code lateConjuncts}. */
-boolean locksTargets(Frame frame) {
- if (!lateConjuncts.isEmpty()) {
-  frame.getRowAccess().requireLocking();
- }
- return frame.getRowAccess().locksWrites();
-}
+  /**
+   * Returns whether the attempt locks its targets. Only such an attempt tests {@code
+   * lateConjuncts}.
+   */
+  boolean locksTargets(Frame frame) {
+    if (!lateConjuncts.isEmpty()) {
+      frame.getRowAccess().requireLocking();
+    }
+    return frame.getRowAccess().locksWrites();
+  }
 
-/** Returns a locker that also evaluates {@code predicates} on a changed row. */
+  /** Returns a locker that also evaluates {@code predicates} on a changed row. */
   public RowLocker addConditions(List<BoundExpression> predicates) {
     var conjuncts = new ArrayList<>(BoundAnd.splitConjuncts(condition));
     conjuncts.addAll(predicates);

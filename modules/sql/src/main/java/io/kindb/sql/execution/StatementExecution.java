@@ -1,6 +1,7 @@
 package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Row;
@@ -229,12 +230,14 @@ public final class StatementExecution {
 
   /** See {@link RoutineUse#ordersRows}. */
   boolean ordersRows() {
-    return invocation.routines() != null && invocation.routines().getUse().ordersRows(); }
+    return invocation.routines() != null && invocation.routines().getUse().ordersRows();
+  }
 
-/** Returns whether a call for one row may change a setting that the next row reads. */
-boolean ordersSettings() {
- return ordersRows() && requireNonNull(invocation.routines()).getUse().effects().usesSessionState();
-}
+  /** Returns whether a call for one row may change a setting that the next row reads. */
+  boolean ordersSettings() {
+    return ordersRows()
+        && requireNonNull(invocation.routines()).getUse().effects().usesSessionState();
+  }
 
   boolean allowsConcurrentRows() {
     return invocation.routines() == null || invocation.routines().allowsConcurrentCalls();

@@ -1,11 +1,11 @@
 package io.kindb.sql.routine;
 
-import io.kindb.sql.ast.Query;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.sql.ast.Procedure;
+import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.bind.Variables;
 import io.kindb.sql.expression.BoundExpression;
@@ -76,14 +76,18 @@ public final class EmbeddedStatement {
     return new BoundPlan(variant.plan, requireNonNull(readParameters(variant, variables)));
   }
 
-  /** Returns whether {@code query}, which is part of a utility statement, reads one of {@code variables}. */
-public static boolean readsVariable(Query query, Planner planner, NameScope scope, Schema schema, VariableScope variables) {
-  var lookups = new ArrayList<Lookup>();
-  planner.planStatement(query, recordLookups(variables, lookups), scope, () -> schema);
-  return lookups.stream().anyMatch(lookup -> lookup.type != null);
-}
+  /**
+   * Returns whether {@code query}, which is part of a utility statement, reads one of {@code
+   * variables}.
+   */
+  public static boolean readsVariable(
+      Query query, Planner planner, NameScope scope, Schema schema, VariableScope variables) {
+    var lookups = new ArrayList<Lookup>();
+    planner.planStatement(query, recordLookups(variables, lookups), scope, () -> schema);
+    return lookups.stream().anyMatch(lookup -> lookup.type != null);
+  }
 
-private static Variables recordLookups(VariableScope variables, List<Lookup> lookups) {
+  private static Variables recordLookups(VariableScope variables, List<Lookup> lookups) {
     return new Variables() {
       @Override
       public @Nullable BoundExpression findVariable(@Nullable String label, String name) {

@@ -30,17 +30,21 @@ final class Evaluator {
   record Value(SqlType type, @Nullable Object value) {}
 
   /** The type of a result's rows, with the modifiers of its fields. */
-record RowShape(SqlType type, List<ModifiedType> fieldTypes) {
-  static RowShape of(Result result, String construct) {
-    return new RowShape(getRowType(result, construct), requireNonNull(result.columns()).stream().map(column -> new ModifiedType(column.type(), column.typeModifier())).toList());
+  record RowShape(SqlType type, List<ModifiedType> fieldTypes) {
+    static RowShape of(Result result, String construct) {
+      return new RowShape(
+          getRowType(result, construct),
+          requireNonNull(result.columns()).stream()
+              .map(column -> new ModifiedType(column.type(), column.typeModifier()))
+              .toList());
+    }
+
+    @Nullable Object[] createNullRow() {
+      return new Object[fieldTypes.size()];
+    }
   }
 
-  @Nullable Object[] createNullRow() {
-    return new Object[fieldTypes.size()];
-  }
-}
-
-/** A variable, or one of its fields. */
+  /** A variable, or one of its fields. */
   private record Destination(Variable variable, @Nullable String fieldName) {}
 
   final StatementHost host;
@@ -162,10 +166,7 @@ record RowShape(SqlType type, List<ModifiedType> fieldTypes) {
 
   /** Assigns {@code row} to one row variable, or its fields to several targets. */
   Unit assignRow(
-      List<Procedure.Target> targets,
-      VariableScope scope,
-      RowShape shape,
-      @Nullable Object[] row) {
+      List<Procedure.Target> targets, VariableScope scope, RowShape shape, @Nullable Object[] row) {
     SqlType rowType = shape.type;
     Destination first = resolveTarget(targets.getFirst(), scope);
     if (targets.size() == 1 && first.fieldName == null && first.variable.isRow()) {
@@ -174,7 +175,7 @@ record RowShape(SqlType type, List<ModifiedType> fieldTypes) {
       return Unit.VALUE;
     }
 
-for (int index = 0; index < targets.size(); index++) {
+    for (int index = 0; index < targets.size(); index++) {
       assignValue(
           targets.get(index),
           scope,
@@ -234,8 +235,12 @@ for (int index = 0; index < targets.size(); index++) {
   private Variable createVariable(String name, Procedure.VariableType type, VariableScope scope) {
     EvaluationContext context = host.getContext();
     return switch (type) {
-      case Procedure.VariableType.Named(QualifiedName qualifiedName, TypeName typeName) -> { Table table = qualifiedName != null ? RoutineTypes.findTable(context.getCatalog(), context.getNameScope(), qualifiedName) :
-            RoutineTypes.findRowTable(typeName, context::getCatalog, context.getNameScope());
+      case Procedure.VariableType.Named(QualifiedName qualifiedName, TypeName typeName) -> {
+        Table table =
+            qualifiedName != null
+                ? RoutineTypes.findTable(
+                    context.getCatalog(), context.getNameScope(), qualifiedName)
+                : RoutineTypes.findRowTable(typeName, context::getCatalog, context.getNameScope());
         yield table != null
             ? Variable.createRow(name, table, null)
             : new Variable(name, RoutineTypes.resolveType(typeName, context::getCatalog), null);

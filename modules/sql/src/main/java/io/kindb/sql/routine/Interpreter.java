@@ -156,9 +156,7 @@ final class Interpreter {
         run.targets(),
         scope,
         shape,
-        result.rows().isEmpty()
-            ? shape.createNullRow()
-            : result.rows().getFirst());
+        result.rows().isEmpty() ? shape.createNullRow() : result.rows().getFirst());
     return recordRowCount(isStatic ? Math.min(1, result.rowCount()) : result.rowCount(), isStatic);
   }
 
@@ -286,8 +284,7 @@ final class Interpreter {
                     long sizeBytes = HeapSizes.estimateBatchBytes(result.rows());
                     host.reserveMemory(sizeBytes);
                     if (result.rows().isEmpty()) {
-                      evaluator.assignRow(
-                          targets, scope, shape, shape.createNullRow());
+                      evaluator.assignRow(targets, scope, shape, shape.createNullRow());
                     }
                     return forEachItem(
                             loop,

@@ -27,12 +27,17 @@ record ValueConverter(TypeCoercer coercer, EvaluationContext context) {
   }
 
   /** As above, and tests the result against {@code domain} unless that is null. */
-@Nullable Object convertValue(@Nullable Object value, SqlType source, ModifiedType target, @Nullable Domain domain) {
-  Object converted = convertValue(value, source, target);
-  return domain == null ? converted : coercer.testDomain(new BoundColumn(0, target.type(), target.modifier()), domain).evaluate(new Object[] {converted}, context);
-}
+  @Nullable Object convertValue(
+      @Nullable Object value, SqlType source, ModifiedType target, @Nullable Domain domain) {
+    Object converted = convertValue(value, source, target);
+    return domain == null
+        ? converted
+        : coercer
+            .testDomain(new BoundColumn(0, target.type(), target.modifier()), domain)
+            .evaluate(new Object[] {converted}, context);
+  }
 
-String formatValue(Object value, SqlType type) {
+  String formatValue(Object value, SqlType type) {
     return context.getOutputStyle().formatValue(type, value);
   }
 }

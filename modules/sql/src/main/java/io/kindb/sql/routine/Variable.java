@@ -1,7 +1,7 @@
 package io.kindb.sql.routine;
 
-import io.kindb.catalog.Domain;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -27,12 +27,12 @@ final class Variable {
   private List<ModifiedType> fieldTypes = List.of();
 
   /** For a row of a table, the columns of its fields. */
-private List<Column> columns = List.of();
+  private List<Column> columns = List.of();
 
-/** That of the column whose type this variable has copied. */
-private @Nullable Domain domain;
+  /** That of the column whose type this variable has copied. */
+  private @Nullable Domain domain;
 
-private @Nullable Object value;
+  private @Nullable Object value;
   private long sizeBytes;
 
   /** Without a {@code type}, it is a {@code record}. */
@@ -60,33 +60,35 @@ private @Nullable Object value;
             values == null ? null : columns.stream().map(column -> values[column.id()]).toArray());
     variable.fieldTypes = columns.stream().map(column -> ModifiedType.of(column.type())).toList();
     variable.columns = columns;
-return variable; }
+    return variable;
+  }
 
   /** Returns a variable without a value, of this one's type. */
   Variable copyType(String newName) {
     var copy = new Variable(newName, isAnyRow ? null : type, null);
     copy.fieldTypes = fieldTypes;
-copy.columns = columns;
-copy.domain = domain;
-return copy; }
-
-/** Returns a variable without a value, of the type of one field. */
-Variable copyFieldType(String newName, int index) {
-  var copy = new Variable(newName, getFieldType(index), null);
-  copy.domain = findFieldDomain(index);
-  return copy;
-}
-
-/** Follows the assignment of a result's row. Only a {@code record} takes the types. */
-void adoptFieldTypes(List<ModifiedType> resultTypes) {
-  if (isAnyRow) {
-    fieldTypes = resultTypes;
+    copy.columns = columns;
+    copy.domain = domain;
+    return copy;
   }
-}
 
-private @Nullable Domain findFieldDomain(int index) {
-  return columns.isEmpty() ? null : columns.get(index).domain();
-}
+  /** Returns a variable without a value, of the type of one field. */
+  Variable copyFieldType(String newName, int index) {
+    var copy = new Variable(newName, getFieldType(index), null);
+    copy.domain = findFieldDomain(index);
+    return copy;
+  }
+
+  /** Follows the assignment of a result's row. Only a {@code record} takes the types. */
+  void adoptFieldTypes(List<ModifiedType> resultTypes) {
+    if (isAnyRow) {
+      fieldTypes = resultTypes;
+    }
+  }
+
+  private @Nullable Domain findFieldDomain(int index) {
+    return columns.isEmpty() ? null : columns.get(index).domain();
+  }
 
   SqlType getType() {
     return getModifiedType().type();
@@ -116,7 +118,8 @@ private @Nullable Domain findFieldDomain(int index) {
   long assignValue(SqlType sourceType, @Nullable Object newValue, ValueConverter converter) {
     if (isAnyRow && sourceType.isRow()) {
       fieldTypes = List.of();
-type = new ModifiedType(sourceType, -1); return setValue(newValue);
+      type = new ModifiedType(sourceType, -1);
+      return setValue(newValue);
     }
     if (!isRow()) {
       return setValue(converter.convertValue(newValue, sourceType, getModifiedType(), domain));
@@ -135,7 +138,10 @@ type = new ModifiedType(sourceType, -1); return setValue(newValue);
     for (int index = 0; index < Math.min(fields.length, source.length); index++) {
       fields[index] =
           converter.convertValue(
-              source[index], sourceType.getFields().get(index).type(), getFieldType(index), sourceType == getType() ? null : findFieldDomain(index));
+              source[index],
+              sourceType.getFields().get(index).type(),
+              getFieldType(index),
+              sourceType == getType() ? null : findFieldDomain(index));
     }
     return setValue(fields);
   }
@@ -146,7 +152,8 @@ type = new ModifiedType(sourceType, -1); return setValue(newValue);
     int index = getFieldIndex(fieldName);
     @Nullable Object[] fields =
         value == null ? new Object[getType().getFields().size()] : ((Object[]) value).clone();
-    fields[index] = converter.convertValue(newValue, sourceType, getFieldType(index), findFieldDomain(index));
+    fields[index] =
+        converter.convertValue(newValue, sourceType, getFieldType(index), findFieldDomain(index));
     return setValue(fields);
   }
 

@@ -1,6 +1,5 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.ast.DdlCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -9,6 +8,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
@@ -60,11 +60,19 @@ final class AnonymousBlockHost extends RoutineHost {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot be executed from a function");
     }
-    if (statement instanceof DdlStatement ddl && ddl.command() instanceof DdlCommand.CreateTableAs create
- && EmbeddedStatement.readsVariable(create.query(), session.engine.getPlanner(), state.getNameScope(), getSchema(), variables)) {
- throw SqlException.createUnsupported("a variable in CREATE TABLE AS").withField(SqlException.Field.HINT, "Create the table, and then insert its rows.");
-}
-if (statement instanceof DdlStatement || statement instanceof SessionStatement.SetParameter
+    if (statement instanceof DdlStatement ddl
+        && ddl.command() instanceof DdlCommand.CreateTableAs create
+        && EmbeddedStatement.readsVariable(
+            create.query(),
+            session.engine.getPlanner(),
+            state.getNameScope(),
+            getSchema(),
+            variables)) {
+      throw SqlException.createUnsupported("a variable in CREATE TABLE AS")
+          .withField(SqlException.Field.HINT, "Create the table, and then insert its rows.");
+    }
+    if (statement instanceof DdlStatement
+        || statement instanceof SessionStatement.SetParameter
         || statement instanceof SessionStatement.ResetParameter
         || statement instanceof SessionStatement.SetConstraints) {
       return dispatcher.apply(statement).map(_ -> Result.EMPTY);
@@ -115,16 +123,16 @@ if (statement instanceof DdlStatement || statement instanceof SessionStatement.S
       @Override
       public Catalog getCatalog() {
         return getSchema().getCatalog(getNameScope().databaseId());
-}
-};
-}
+      }
+    };
+  }
 
-private Schema getSchema() {
-Schema staged = block.findStagedSchema();
-return staged != null ? staged : requireNonNull(session.engine.getSchemas().findLatestSchema());
-}
+  private Schema getSchema() {
+    Schema staged = block.findStagedSchema();
+    return staged != null ? staged : requireNonNull(session.engine.getSchemas().findLatestSchema());
+  }
 
-@Override
+  @Override
   void acceptNotice(boolean isWarning, SqlException notice) {
     session.holdNotice(isWarning, notice);
     session.sendNotices();

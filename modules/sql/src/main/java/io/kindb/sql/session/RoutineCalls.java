@@ -81,7 +81,9 @@ final class RoutineCalls implements RoutineRunner {
   }
 
   @Override
-  public RoutineUse getUse() { return use; }
+  public RoutineUse getUse() {
+    return use;
+  }
 
   @Override
   public StatementSettings createStatementSettings() {
@@ -190,17 +192,18 @@ final class RoutineCalls implements RoutineRunner {
     String name = settings.getFirst();
     String previous = session.state.findSetting(name);
     session.state.changeSetting(name, settings.get(1), /* local= */ true);
-SessionSettings.State initial = session.state.getSettings().getState();
-return Promise.start(() -> runWithSettings(settings.subList(2, settings.size()), call))
-        .andFinally(() -> {
-  // As in PostgreSQL, a SET without LOCAL outlasts the call.
-  if (!session.state.getSettings().getState().hasLastingChange(name, initial)) {
-   session.state.changeSetting(name, previous, /* local= */ true);
+    SessionSettings.State initial = session.state.getSettings().getState();
+    return Promise.start(() -> runWithSettings(settings.subList(2, settings.size()), call))
+        .andFinally(
+            () -> {
+              // As in PostgreSQL, a SET without LOCAL outlasts the call.
+              if (!session.state.getSettings().getState().hasLastingChange(name, initial)) {
+                session.state.changeSetting(name, previous, /* local= */ true);
+              }
+            });
   }
-});
-}
 
-private static RuntimeException addContext(
+  private static RuntimeException addContext(
       RuntimeException failure, Routine routine, Catalog catalog) {
     return failure instanceof SqlException error
             && !error.getFields().containsKey(SqlException.Field.CONTEXT)

@@ -19,15 +19,21 @@ final class SessionSettings {
 
   /** The state that a savepoint restores. */
   record State(Settings current, Settings afterCommit) {
-    long estimateBytes() { return current.estimateBytes() + afterCommit.estimateBytes(); }
+    long estimateBytes() {
+      return current.estimateBytes() + afterCommit.estimateBytes();
+    }
 
-/** Returns whether SET has assigned {@code name} since {@code earlier}, also its old lasting value. */
-boolean hasLastingChange(String name, State earlier) {
-  String lasting = afterCommit.findValue(name);
-  return !afterCommit.equals(earlier.afterCommit)
-      && (!Objects.equals(lasting, earlier.afterCommit.findValue(name))
-          || (Objects.equals(lasting, current.findValue(name)) && !Objects.equals(lasting, earlier.current.findValue(name))));
-}
+    /**
+     * Returns whether SET has assigned {@code name} since {@code earlier}, also its old lasting
+     * value.
+     */
+    boolean hasLastingChange(String name, State earlier) {
+      String lasting = afterCommit.findValue(name);
+      return !afterCommit.equals(earlier.afterCommit)
+          && (!Objects.equals(lasting, earlier.afterCommit.findValue(name))
+              || (Objects.equals(lasting, current.findValue(name))
+                  && !Objects.equals(lasting, earlier.current.findValue(name))));
+    }
   }
 
   private final Settings initial;

@@ -94,8 +94,8 @@ final class NestedRuns {
 
   private <T> Promise<T> startRun(StatementSettings settings, StatementBody<T> body) {
     attempt.checkRunning();
-state.recordConfirmedCaller(attempt.getCatalogVersion());
-NestingBlock block = state.findNestingBlock();
+    state.recordConfirmedCaller(attempt.getCatalogVersion());
+    NestingBlock block = state.findNestingBlock();
     if (block != null) {
       return block.executeNested(settings, body);
     }

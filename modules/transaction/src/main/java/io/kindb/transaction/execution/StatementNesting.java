@@ -192,7 +192,7 @@ final class StatementNesting implements NestedStatements {
     Set<Integer> tableIds = Set.copyOf(uncheckedTableIds);
     uncheckedTableIds.clear();
     WriteScope scope = state.createCheckScope(attempt.schema, attempt::checkRunning);
-    
+
     var request =
         new CheckRequest(
             CheckMode.STATEMENT,

@@ -93,9 +93,9 @@ public final class StatementRun<T> {
   private Promise<Boolean> runAttempt() {
     settings.cancellation().throwIfCancelled();
     if (!isNested) {
-state.clearConfirmedCaller();
-}
-Schema schema = state.getTransactionSchema().selectSchema(kind);
+      state.clearConfirmedCaller();
+    }
+    Schema schema = state.getTransactionSchema().selectSchema(kind);
     writeAttempt = null;
     state.beginAttempt(settings, mode.isLocking(), kind == CompletionMode.AUTOCOMMIT);
     return Promise.start(() -> runBody(schema))

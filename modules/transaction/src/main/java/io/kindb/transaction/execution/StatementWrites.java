@@ -157,10 +157,10 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     if (conflictFinder == null) {
       WriteScope scope =
           state.createConflictScope(attempt.schema, table, attempt.settings.cancellation());
-if (attempt.getKeyReader().isVersionConfirmed()) {
- scope.keys().getFence().recordConfirmation();
-}
-conflictFinder =
+      if (attempt.getKeyReader().isVersionConfirmed()) {
+        scope.keys().getFence().recordConfirmation();
+      }
+      conflictFinder =
           new ConflictFinder(
               state.getRepeatableSnapshot() == null
                   ? new RowReader(attempt.getKeyReader(), state.getBuffer())

@@ -86,8 +86,8 @@ public final class TransactionState {
   private boolean isSoleStatementRunning;
   private long targetSelectionCount;
 
-/** That of the attempt whose nested statements are running, which a partition has confirmed. */
-private long confirmedCallerVersion = Long.MAX_VALUE;
+  /** That of the attempt whose nested statements are running, which a partition has confirmed. */
+  private long confirmedCallerVersion = Long.MAX_VALUE;
 
   public TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
     this.resources = resources;
@@ -126,16 +126,19 @@ private long confirmedCallerVersion = Long.MAX_VALUE;
     return isSoleStatementRunning;
   }
 
-  /** Lets the attempt's later fences advance, since its version may close before their first request. */
-void recordConfirmedCaller(long version) {
- confirmedCallerVersion = Math.min(confirmedCallerVersion, version);
-}
+  /**
+   * Lets the attempt's later fences advance, since its version may close before their first
+   * request.
+   */
+  void recordConfirmedCaller(long version) {
+    confirmedCallerVersion = Math.min(confirmedCallerVersion, version);
+  }
 
-void clearConfirmedCaller() {
- confirmedCallerVersion = Long.MAX_VALUE;
-}
+  void clearConfirmedCaller() {
+    confirmedCallerVersion = Long.MAX_VALUE;
+  }
 
-/** Counts an UPDATE or DELETE that selects its targets at a snapshot, and not by one key. */
+  /** Counts an UPDATE or DELETE that selects its targets at a snapshot, and not by one key. */
   void recordTargetSelection() {
     targetSelectionCount++;
   }
@@ -384,16 +387,21 @@ void clearConfirmedCaller() {
     if (!transactionSchema.followsLatestVersion()) {
       return new AttemptFence(gateway, schema);
     }
-    var fence = new AttemptFence( gateway, schema, later -> {
-          var lockedIds = new HashSet<>(otherTableIds);
-          lockedIds.addAll(locks == null ? Set.of() : locks.listRelationIds());
-          var writtenIds = new HashSet<>(deletedTableIds);
-          writtenIds.addAll(buffer.listChangedTableIds());
-          return CheckedCatalog.isUnchanged(schema, later, writtenIds, lockedIds); });
-if (schema.getVersion() >= confirmedCallerVersion) {
- fence.recordConfirmation();
-}
-return fence;
+    var fence =
+        new AttemptFence(
+            gateway,
+            schema,
+            later -> {
+              var lockedIds = new HashSet<>(otherTableIds);
+              lockedIds.addAll(locks == null ? Set.of() : locks.listRelationIds());
+              var writtenIds = new HashSet<>(deletedTableIds);
+              writtenIds.addAll(buffer.listChangedTableIds());
+              return CheckedCatalog.isUnchanged(schema, later, writtenIds, lockedIds);
+            });
+    if (schema.getVersion() >= confirmedCallerVersion) {
+      fence.recordConfirmation();
+    }
+    return fence;
   }
 
   /** A block and the batches of its backfills are exempt from its own LOCK TABLE. */
