@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
@@ -97,6 +98,34 @@ class NestedStatementTest extends TwoClientTestBase {
 
     assertThat(client.query("SELECT count(*), max(id) FROM audit"))
         .containsExactly(List.of(5L, 5L));
+  }
+
+  @Test
+  void unrelatedSchemaChangeDoesNotRepeatAFunctionWithoutTables() {
+    client.query("CREATE FUNCTION pause() RETURNS void LANGUAGE sql AS 'SELECT pg_sleep(2)'");
+    Promise<SqlResult> call = client.execute("SELECT pause()");
+    simulation.runFor(500);
+    otherClient.query("CREATE TABLE notes (id int PRIMARY KEY)");
+    simulation.runFor(2_000);
+
+    assertThat(call.isDone()).isTrue();
+    call.getValue().requireSuccess();
+  }
+
+  @Test
+  void copyWhoseDefaultReadsOutlastsAnUnrelatedSchemaChange() {
+    client.query(
+        """
+  CREATE FUNCTION read_value() RETURNS int STABLE LANGUAGE sql AS 'SELECT pg_sleep(2); SELECT value FROM tasks WHERE id = 1';
+  ALTER TABLE audit ALTER task_id SET DEFAULT read_value()""");
+    var copier = new RecordingClient(simulation, cluster.getSessionFactory(0));
+    copier.clearResults("1\n2\n");
+    Promise<Unit> copy = copier.session.executeQuery("COPY audit (id) FROM STDIN");
+    simulation.runFor(500);
+    otherClient.query("CREATE TABLE notes (id int PRIMARY KEY)");
+    simulation.await(copy);
+
+    assertThat(countRows("audit WHERE task_id = 0")).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -19,6 +19,7 @@ import io.kindb.sql.execution.Invocation;
 import io.kindb.sql.execution.Limit;
 import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.logical.Command;
@@ -30,6 +31,7 @@ import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -203,7 +205,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             plan.routines() == null
                 ? null
                 : new RoutineCalls(state.getRoutines(), interruption.getCancellation(), plan));
-    return plan.hasIrreversibleEffects()
+    return plan.hasIrreversibleEffects() || plan.routines() != null
         ? begun.then(_ -> executePlan(plan, invocation))
         : executePlan(plan, invocation);
   }
@@ -225,7 +227,22 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (plan.updatesOrDeletes()) {
       rows.getReads().beginModification(plan.unlockedReads());
     }
-    return plan.hasIrreversibleEffects() ? preventRetries(plan, rows) : Promise.done();
+    if (plan.hasIrreversibleEffects()) {
+      return preventRetries(plan, rows);
+    }
+    return plan.routines() == null ? Promise.done() : prepareCalls(plan, plan.routines(), rows);
+  }
+
+  /** Keeps unrelated schema changes from ending a statement that spends long in its functions. */
+  private static Promise<Unit> prepareCalls(Plan plan, RoutineUse use, RowAccess rows) {
+    // A COPY cannot run again, and only a global snapshot outlasts its catalog version.
+    if (plan.command() == Command.COPY_FROM && plan.unlockedReads().hasRelations()) {
+      return rows.getReads().requireGlobalSnapshot();
+    }
+    // No read would confirm the version before the statement's end.
+    return plan.tables().isEmpty() && Set.of().equals(use.effects().tableIds())
+        ? rows.confirmCatalog()
+        : Promise.done();
   }
 
   /**
