@@ -46,8 +46,8 @@ public final class PendingMutation {
   /** Whether the mutation may have a share of the {@code DeleteBudget}. */
   public boolean usesDeleteBudget;
 
-  /** Whether the mutation may have a share of the {@code CommitMemory}. */
-  public boolean hasCommitShare;
+  /** The transaction's age, while the mutation may have a share of the {@code CommitMemory}. */
+  public @Nullable TransactionId commitShareAge;
 
   /** The child ranges that all its evaluations have read. */
   public int rangeReadCount;

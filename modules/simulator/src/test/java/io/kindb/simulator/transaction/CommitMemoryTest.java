@@ -98,14 +98,33 @@ class CommitMemoryTest extends TwoClientTestBase {
   void deleteByKeysInManyPartitionsIsLimitedOnEachNode() {
     client.query("INSERT INTO tasks VALUES (1, 1)");
     insertRows("attachments SELECT id, 1", 600);
-    String ids =
-        IntStream.rangeClosed(1, 600).mapToObj(String::valueOf).collect(Collectors.joining(","));
 
-    SqlResult result =
-        client.awaitResult("DELETE FROM attachments WHERE id IN (%s)".formatted(ids));
+    SqlResult result = client.awaitResult(formatDelete(1, 600));
 
     assertThat(result.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
     assertThat(countRows("attachments")).isEqualTo(600);
+  }
+
+  @Test
+  void concurrentDeletesThatFitOnlyAloneAllCommit() {
+    client.query("INSERT INTO tasks VALUES (1, 1)");
+    insertRows("attachments SELECT id, 1", 540);
+
+    List<SqlResult> results =
+        simulation.await(
+            Promise.all(
+                IntStream.range(0, 3)
+                    .mapToObj(index -> cluster.connect(index).execute(formatDelete(180 * index + 1, 180)))
+                    .toList()));
+
+    results.forEach(SqlResult::requireSuccess);
+    assertThat(countRows("attachments")).isZero();
+  }
+
+  private static String formatDelete(int firstId, int rowCount) {
+    return IntStream.range(firstId, firstId + rowCount)
+        .mapToObj(String::valueOf)
+        .collect(Collectors.joining(",", "DELETE FROM attachments WHERE id IN (", ")"));
   }
 
   @ParameterizedTest

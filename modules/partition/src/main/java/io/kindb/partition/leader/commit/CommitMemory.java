@@ -1,8 +1,8 @@
 package io.kindb.partition.leader.commit;
 
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.PendingMutation;
-import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -23,8 +23,8 @@ final class CommitMemory {
   /** A commit below this size, extrapolated to all its participants, has no share. */
   private static final long MIN_COUNTED_BYTES = 1 << 20;
 
-  /** Three quarters of the heap that is outside the memory budget. */
-  private static final long BASE_LIMIT_BYTES = 96 << 20;
+  /** The limit exceeds half of the budget, which the largest write of a gateway needs, by this. */
+  private static final long BASE_LIMIT_BYTES = 16 << 20;
 
   /** Keeps a log entry, and a response that contains it, below the size limit of a message. */
   private static final long MAX_ENTRY_BYTES = 240 << 20;
@@ -71,9 +71,9 @@ final class CommitMemory {
     if (commitsAlone && !pending.tryReserveMemory()) {
       return new Evaluation.NeedsMemory();
     }
-    pending.hasCommitShare = true;
-    return switch (shares.resizeShare(
-        leadership.getPartitionId(), request.id(), heapBytes, maxTransactionBytes, limitBytes)) {
+    pending.commitShareAge = request.age();
+    return switch (shares.resizeShareByAge(
+        leadership.getPartitionId(), request.id(), deletesTree ? null : request.age(), heapBytes, maxTransactionBytes, limitBytes, leadership.getMonotonicMillis())) {
       case GRANTED -> null;
       case EXCEEDS_TOTAL_LIMIT -> new Evaluation.Refused(AbortReason.OVERLOADED);
       case EXCEEDS_TRANSACTION_LIMIT -> new Evaluation.Refused(sizeRefusal);
@@ -82,9 +82,16 @@ final class CommitMemory {
 
   /** Must follow when the attempt {@code id} has dropped its rows, or has ended. */
   void releaseShare(TransactionId id, PendingMutation pending) {
-    if (pending.hasCommitShare) {
-      pending.hasCommitShare = false;
+    if (pending.commitShareAge != null) {
+      pending.commitShareAge = null;
       shares.releaseShare(leadership.getPartitionId(), id);
+    }
+  }
+
+  /** Must precede {@link #releaseShare} if the attempt has committed. */
+  void recordCommit(PendingMutation pending) {
+    if (pending.commitShareAge != null) {
+      shares.endPriority(pending.commitShareAge);
     }
   }
 
@@ -92,12 +99,15 @@ final class CommitMemory {
     shares.releasePartition(leadership.getPartitionId());
   }
 
-  /** The smallest node may have or get a replica of the partition. */
+  /**
+   * The smallest node may have or get a replica of the partition. The same heap must hold the rows
+   * of its own clients, and the entries of the other nodes' leaders, which it cannot refuse.
+   */
   private long computeLimitBytes() {
     long budgetBytes =
         Math.min(
             leadership.context.loop().getMemoryBudget().getCapacityBytes(),
             minBudgetBytes.getAsLong());
-    return Math.min(budgetBytes, budgetBytes / 2 + BASE_LIMIT_BYTES);
+    return budgetBytes / 2 + BASE_LIMIT_BYTES;
   }
 }

@@ -503,6 +503,7 @@ public final class Participant {
     attemptsById.remove(attempt.id);
     context.outcomeHorizon().recordAttempt(attempt.id);
     if (commitTimestamp != PartitionRequest.Resolve.ABORT) {
+      memory.recordCommit(attempt.pending);
       List<Tombstone> created = attempt.pending.getMutation().tombstones();
       tombstones.startTombstones(
           created, created.size() * ParticipantLists.getParticipantCount(attempt.participantIds));
