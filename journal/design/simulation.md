@@ -123,6 +123,6 @@ About 1,000 plain seeds and 5,000 of the backup scenario ran before the final sw
 | 4101015 and many more | A repeated request made the audit compare two log entries | The product; no data differed |
 | 4105501, 4107330 | [A commit stored a dangling deferred reference](../bugs/deferred-unique-ignored-the-blocks-cascade.md) | The product |
 | 4105826, 4106389, 4107350 | [The current LSN preceded a commit](../bugs/current-lsn-preceded-a-commit.md) | The product |
-| 4102816 | [A recovery waits for a removed node](../bugs/recovery-awaits-a-removed-node.md) | The product; open |
+| 4102816 | [A recovery waits for a removed node](../bugs/recovery-awaits-a-removed-node.md) | The product |
 
 A plain seed now costs about 7 s of CPU and one of the backup scenario 3 s. So 20,000 plain seeds need about 40 CPU-hours, and were not run.

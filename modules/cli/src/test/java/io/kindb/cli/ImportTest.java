@@ -367,6 +367,30 @@ class ImportTest {
   }
 
   @Test
+  void followsAnInsertWithMillionsOfIndexEntries() throws Exception {
+    execute(
+        source,
+        """
+        CREATE EXTENSION pg_trgm;
+        CREATE TABLE notes (id int PRIMARY KEY, body text);
+        CREATE INDEX ON notes USING gin (body gin_trgm_ops)""");
+    assertSuccess(startImport());
+
+    execute(
+        source,
+        """
+        INSERT INTO notes
+        SELECT id, (SELECT string_agg(left(md5(id || ' ' || n), 6), ' ') FROM generate_series(1, 100) n)
+        FROM generate_series(1, 4000) id""");
+
+    assertSuccess(runImportCommand(0, "finish"));
+    try (Connection target = connectToTarget(0)) {
+      String query = "SELECT count(*) FROM notes WHERE body LIKE '%abc%'";
+      assertThat(queryLines(target, query)).isEqualTo(queryLines(source, query));
+    }
+  }
+
+  @Test
   void verifyFindsADifferentValue() throws Exception {
     execute(
         source,

@@ -1,10 +1,10 @@
 package io.kindb.partition.leader;
 
-import org.jspecify.annotations.Nullable;
 import io.kindb.partition.protocol.TransactionId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that commit attempts hold in the partitions that a node leads. Thread-safe: all event

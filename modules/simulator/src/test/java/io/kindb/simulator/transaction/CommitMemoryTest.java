@@ -114,7 +114,8 @@ class CommitMemoryTest extends TwoClientTestBase {
         simulation.await(
             Promise.all(
                 IntStream.range(0, 3)
-                    .mapToObj(index -> cluster.connect(index).execute(formatDelete(180 * index + 1, 180)))
+                    .mapToObj(
+                        index -> cluster.connect(index).execute(formatDelete(180 * index + 1, 180)))
                     .toList()));
 
     results.forEach(SqlResult::requireSuccess);

@@ -1,8 +1,8 @@
 package io.kindb.partition.leader.commit;
 
-import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.PendingMutation;
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -73,7 +73,13 @@ final class CommitMemory {
     }
     pending.commitShareAge = request.age();
     return switch (shares.resizeShareByAge(
-        leadership.getPartitionId(), request.id(), deletesTree ? null : request.age(), heapBytes, maxTransactionBytes, limitBytes, leadership.getMonotonicMillis())) {
+        leadership.getPartitionId(),
+        request.id(),
+        deletesTree ? null : request.age(),
+        heapBytes,
+        maxTransactionBytes,
+        limitBytes,
+        leadership.getMonotonicMillis())) {
       case GRANTED -> null;
       case EXCEEDS_TOTAL_LIMIT -> new Evaluation.Refused(AbortReason.OVERLOADED);
       case EXCEEDS_TRANSACTION_LIMIT -> new Evaluation.Refused(sizeRefusal);
