@@ -250,6 +250,16 @@ class TableLockRuleTest extends TwoClientTestBase {
     client.query("COMMIT");
   }
 
+  @Test
+  void functionThatReadsLateNeedsNoRestart() {
+    client.query(
+        "CREATE FUNCTION count_late(id int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN IF id < 5000 THEN RETURN 0; END IF; RETURN (SELECT count(*) FROM tasks); END'");
+    client.query(
+        BEGIN
+            + "DECLARE counts CURSOR FOR SELECT count_late(id) FROM generate_series(1, 5000) id; MOVE 4999 IN counts");
+    assertThat(client.query("FETCH counts")).containsExactly(List.of(100L));
+  }
+
   /** The writer holds its row for longer than a batch waits. */
   @Test
   void onlineBackfillSeesNothingOfATransactionThatItAwaits() {

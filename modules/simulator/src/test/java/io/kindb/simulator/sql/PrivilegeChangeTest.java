@@ -3,6 +3,7 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.kindb.testing.ExpectedFailure;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -117,6 +118,15 @@ class PrivilegeChangeTest extends TwoClientTestBase {
     client.query("SET lock_timeout = '1s'; CREATE TABLE tasks (id int); DROP ROLE reporter");
 
     assertThatExceptionOfType(SqlException.class).isThrownBy(() -> reporter.executeQuery("COMMIT"));
+  }
+
+  @Test
+  @ExpectedFailure("LOCK TABLE is a schema change, and holds the queue of all of them")
+  void tableLockOfAWriterDelaysNoRevocation() {
+    client.query("GRANT pg_read_all_data, pg_write_all_data TO reporter");
+    reporter.executeQuery("BEGIN; LOCK TABLE users");
+
+    assertThat(client.awaitResult("SET lock_timeout = '10s'; DROP ROLE reporter").error()).isNull();
   }
 
   @Test
