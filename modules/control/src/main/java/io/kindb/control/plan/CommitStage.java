@@ -69,8 +69,12 @@ public final class CommitStage {
    * @param canListElements whether the versions may have {@link CopyMark#committingIds}
    */
   public BatchPlan planBatch(boolean canListElements) {
+    // An unavailable partition stops a rollout. It should stop one for which no statement waits.
+    boolean needsProbe =
+        isObservable && CatalogDelta.compute(staged.base(), staged.shared()).isEmpty();
     List<BatchPlan.Stage> stages =
         List.of(
+            new BatchPlan.Stage(staged.shared(), List.of(), needsProbe),
             new BatchPlan.Stage(createPreparedCatalog(false, canListElements), List.of()),
             new BatchPlan.Stage(
                 createPreparedCatalog(true, canListElements),

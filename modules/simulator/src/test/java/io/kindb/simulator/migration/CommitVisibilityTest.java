@@ -2,6 +2,7 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -179,6 +180,24 @@ class CommitVisibilityTest {
     simulation.runFor(10_000);
 
     assertThat(otherClient.awaitResult("COMMIT").error()).isNull();
+  }
+
+  @Test
+  void commitThatWaitsForAPartitionLocksNothing() {
+    client.query("BEGIN; INSERT INTO versions VALUES (1); ALTER TABLE invoices ALTER amount SET DEFAULT 2");
+    simulation.setCallDelay(
+        call ->
+            call instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.AdvanceFence
+                ? 3_000
+                : 0);
+    Promise<SqlResult> commit = client.execute("COMMIT");
+    simulation.runFor(1_000);
+
+    otherClient.query("SET lock_timeout = '100ms'; SELECT FROM pg_tables;" + INSERT);
+
+    simulation.setCallDelay(_ -> 0);
+    simulation.await(commit).requireSuccess();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.kindb.transaction.constraint;
 
+import java.util.List;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
@@ -16,15 +17,19 @@ import org.jspecify.annotations.Nullable;
  * a statement whose error a committing block may have outdated (I18).
  */
 public final class PendingConstraints {
-  /** Invalid data, constraints, schema names, and other names and privileges. */
-  private static final Set<String> CATALOG_ERROR_CLASSES = Set.of("22", "23", "3F", "42");
+  /**
+   * Invalid data, NOT NULL, CHECK, schema names, and other names and privileges. The checks of
+   * unique and foreign keys follow the wait for a locked table.
+   */
+  private static final List<String> OUTDATED_ERROR_PREFIXES =
+      List.of("22", "23502", "23514", "3F", "42");
 
   private PendingConstraints() {}
 
   /** Returns whether {@code error}, which arose under {@code schema}, is of either kind. */
   public static boolean isViolation(Schema schema, SqlException error) {
     if (CopyMark.precedesPublication(schema.getCatalog())
-        && CATALOG_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
+        && OUTDATED_ERROR_PREFIXES.stream().anyMatch(error.getSqlState().getCode()::startsWith)) {
       return true;
     }
     String tableName = error.getFields().get(SqlException.Field.TABLE);
