@@ -184,7 +184,8 @@ class CommitVisibilityTest {
 
   @Test
   void commitThatWaitsForAPartitionLocksNothing() {
-    client.query("BEGIN; INSERT INTO versions VALUES (1); ALTER TABLE invoices ALTER amount SET DEFAULT 2");
+    client.query(
+        "BEGIN; INSERT INTO versions VALUES (1); ALTER TABLE invoices ALTER amount SET DEFAULT 2");
     simulation.setCallDelay(
         call ->
             call instanceof PartitionRequest.Envelope envelope

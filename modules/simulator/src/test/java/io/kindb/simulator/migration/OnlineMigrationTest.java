@@ -102,7 +102,7 @@ class OnlineMigrationTest {
   }
 
   @Test
-  void backfillWithAnUngroupedJoinIsLimitedByItsKeys() {
+  void backfillWithAnUngroupedJoinSpillsItsKeys() {
     migration.query(
         "CREATE TABLE files (path text PRIMARY KEY, project_id int REFERENCES projects)");
     for (int projectId = 0; projectId < 10; projectId++) {
@@ -111,12 +111,11 @@ class OnlineMigrationTest {
               + projectId);
     }
 
-    assertThat(
-            migration
-                .awaitResult(
-                    "ALTER TABLE files ADD rank int; UPDATE files SET rank = n FROM generate_series(0, 9) n WHERE project_id = n")
-                .getSqlState())
-        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    migration.query(
+        "ALTER TABLE files ADD rank int; UPDATE files SET rank = n FROM generate_series(0, 9) n WHERE project_id = n");
+
+    assertThat(other.query("SELECT count(*) FROM files WHERE rank = project_id"))
+        .containsExactly(List.of(2 * TASK_COUNT));
   }
 
   @Test

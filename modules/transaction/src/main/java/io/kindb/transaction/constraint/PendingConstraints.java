@@ -1,6 +1,5 @@
 package io.kindb.transaction.constraint;
 
-import java.util.List;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
@@ -8,7 +7,7 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
