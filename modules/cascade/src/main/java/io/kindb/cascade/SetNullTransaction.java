@@ -142,14 +142,19 @@ final class SetNullTransaction {
     request.addCondition(
         new Condition.RowLive(
             row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
-    SetNullWrites.computeWrites(
+    var writes =
+        SetNullWrites.computeWrites(
             edge,
             row,
             Row.generateStamp(gateway.loop().getRandom()),
-            gateway.wallClockMicros().getAsLong())
-        .writes()
-        .forEach(request::addWrite);
-    if (gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {
+            gateway.wallClockMicros().getAsLong());
+    writes.writes().forEach(request::addWrite);
+    if (gateway.clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES)) {
+      request
+          .addDeleteIntent(rowKey, cascadeId, /* roleId= */ 0)
+          .references()
+          .add(writes.reference());
+    } else if (gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {
       request.addDeleteIntent(rowKey, cascadeId, /* roleId= */ 0).nulledKeys().add(rowKey);
     }
     return Result.CLEARED;

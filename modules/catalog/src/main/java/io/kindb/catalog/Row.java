@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * from the stamps of its columns. So a reference that is cleared and set again has a new id, and a
  * row already has an id for an index that is created later.
  *
+ * <p>Only the stamp of a write that clears a reference is even. The next write that assigns that
+ * column replaces it, even if the column stays NULL or is no longer indexed. So an undo sees every
+ * later write (U2), and a repeated assignment of NULL changes index entries just once.
+ *
  * @param version the commit timestamp, or 0 if the row is not committed
  * @param keyStamp the stamp of the last write that changed a referenced or referencing column
  * @param creationStamp the stamp of the insert
@@ -67,14 +71,18 @@ public record Row(
 
   /**
    * Returns this deleted row as an undo inserts it, with the new {@code stamp}. Each column that a
-   * write has set to NULL keeps half of that write's stamp, for {@link #isNulledBy}.
+   * write has set to NULL keeps half of that write's stamp, for {@link #isNulledBy}. So does a
+   * column that is NULL only in {@code newValues}.
    */
   public Row restoreWith(@Nullable Object[] newValues, long stamp) {
     long[] stamps = NO_STAMPS;
-    for (int id = 0; id < columnStamps.length; id++) {
-      if (columnStamps[id] != 0 && values[id] == null) {
-        stamps = stamps.length == 0 ? new long[columnStamps.length] : stamps;
-        stamps[id] = columnStamps[id] ^ (((stamp | 2) & ~1L) & ~RESTORED_STAMP_MASK);
+    for (int id = 0; id < values.length; id++) {
+      boolean isCleared = values[id] != null;
+      if (newValues[id] == null
+          && (isCleared || (id < columnStamps.length && columnStamps[id] != 0))) {
+        stamps = stamps.length == 0 ? new long[values.length] : stamps;
+        long keptStamp = getColumnStamp(id) ^ (deriveClearingStamp(stamp) & ~RESTORED_STAMP_MASK);
+        stamps[id] = isCleared ? keptStamp & ~1L : keptStamp;
       }
     }
     return new Row(key, 0, stamp, stamp, stamps, newValues);
@@ -84,6 +92,18 @@ public record Row(
   public boolean isNulledBy(int columnId, long stamp) {
     return values[columnId] == null
         && ((getColumnStamp(columnId) ^ stamp) & RESTORED_STAMP_MASK) == 0;
+  }
+
+  /** Returns whether no write has assigned the column since one cleared its reference. */
+  boolean hasClearingStamp(int columnId) {
+    return columnId < columnStamps.length
+        && columnStamps[columnId] != 0
+        && (columnStamps[columnId] & 1) == 0;
+  }
+
+  /** Returns the form of {@code stamp} for a column whose reference the write clears. */
+  static long deriveClearingStamp(long stamp) {
+    return (stamp | 2) & ~1L;
   }
 
   /** Returns a new stamp. */

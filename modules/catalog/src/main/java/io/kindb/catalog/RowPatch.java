@@ -42,7 +42,7 @@ public record RowPatch(List<RowProjection.Condition> conditions, List<Assignment
   public byte @Nullable [] computePayload(TableSchema table, byte[] key, byte[] storedValue) {
     Row row = table.getRowCodec().decodeRow(key, storedValue);
     List<Column> columns = table.getTable().columns();
-    // The row was decoded for this call alone, so its values can be changed in place.
+    // The row was decoded for this call alone, so its arrays can be changed in place.
     @Nullable Object[] values = row.values();
     if (!RowProjection.satisfiesConditions(columns, conditions, values, new ByteWriter(16))) {
       return null;
@@ -50,6 +50,11 @@ public record RowPatch(List<RowProjection.Condition> conditions, List<Assignment
     try {
       for (Assignment assignment : assignments) {
         applyAssignment(assignment, columns, values);
+        int columnId = assignment.columnId();
+        if (row.hasClearingStamp(columnId)) {
+          // The column's foreign key was dropped. The complement is an ordinary stamp.
+          row.columnStamps()[columnId] = ~row.columnStamps()[columnId];
+        }
       }
       for (Column column : columns) {
         if (values[column.id()] == null && column.notNull() && column.state().isWritable()) {

@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Since;
 import java.util.List;
 import java.util.Objects;
@@ -127,7 +128,17 @@ public record Table(
                             && other.name().equals(earlier.name())));
   }
 
-  /** Decodes a result of {@link TableSchema#encodePrimaryKeyValues}. */
+  /** Returns the primary-key columns of {@code row} in a form that can be decoded. */
+  public byte[] encodePrimaryKeyValues(Row row) {
+    var writer = new ByteWriter(16);
+    for (int columnId : primaryKeyColumnIds) {
+      DataType dataType = columns.get(columnId).type().dataType();
+      ValueCodec.writeValue(writer, dataType, Objects.requireNonNull(row.values()[columnId]));
+    }
+    return writer.toByteArray();
+  }
+
+  /** Decodes a result of {@link #encodePrimaryKeyValues}. */
   public List<Object> decodePrimaryKeyValues(byte[] encodedValues) {
     var reader = new ByteReader(encodedValues);
     return primaryKeyColumnIds.stream()

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class TableSchema {
   private final List<IndexSchema> indexes;
   private final BitSet indexedColumnIds = new BitSet();
   private final BitSet keyColumnIds = new BitSet();
+  private final BitSet referencingColumnIds = new BitSet();
 
   /** The columns of partial and expression indexes, which can tell 1.0 from 1.00. */
   private final BitSet exactColumnIds = new BitSet();
@@ -71,6 +73,9 @@ public final class TableSchema {
       index.columnIds().forEach(indexedColumnIds::set);
       if (index.kind() == Index.Kind.UNIQUE || index.kind() == Index.Kind.REVERSE) {
         index.columnIds().forEach(keyColumnIds::set);
+      }
+      if (index.kind() == Index.Kind.REVERSE) {
+        index.columnIds().forEach(referencingColumnIds::set);
       }
     }
   }
@@ -182,12 +187,7 @@ public final class TableSchema {
 
   /** Returns the primary-key columns of {@code row} in a form that can be decoded. */
   public byte[] encodePrimaryKeyValues(Row row) {
-    var writer = new ByteWriter(16);
-    for (int columnId : table.primaryKeyColumnIds()) {
-      DataType dataType = table.columns().get(columnId).type().dataType();
-      ValueCodec.writeValue(writer, dataType, requireNonNull(row.values()[columnId]));
-    }
-    return writer.toByteArray();
+    return table.encodePrimaryKeyValues(row);
   }
 
   /** Returns a new row. Its primary-key columns must not be null. */
@@ -217,18 +217,32 @@ public final class TableSchema {
 
   /** As {@link #updateRow}, for a cascade step, which must not fail (I9). */
   public Row updateRowWithoutLimits(Row row, @Nullable Object[] values, long stamp) {
+    return updateRowWithoutLimits(row, values, Set.of(), stamp);
+  }
+
+  /** As above. A cleared reference in {@code assignedColumnIds} changes even if it stays NULL. */
+  public Row updateRowWithoutLimits(
+      Row row, @Nullable Object[] values, Set<Integer> assignedColumnIds, long stamp) {
     long[] stamps = row.columnStamps();
     long keyStamp = row.keyStamp();
-    boolean indexedColumnChanged = false;
-    for (int id = indexedColumnIds.nextSetBit(0);
-        id >= 0;
-        id = indexedColumnIds.nextSetBit(id + 1)) {
-      if (!isSameKey(id, row.values()[id], values[id])) {
-        if (!indexedColumnChanged) {
+    boolean hasNewStamp = false;
+    int endId = Math.min(values.length, Math.max(stamps.length, indexedColumnIds.length()));
+    for (int id = 0; id < endId; id++) {
+      boolean isChanged =
+          row.hasClearingStamp(id)
+              ? values[id] != null || assignedColumnIds.contains(id)
+              : indexedColumnIds.get(id) && !isSameKey(id, row.values()[id], values[id]);
+      if (isChanged) {
+        if (!hasNewStamp) {
           stamps = Arrays.copyOf(stamps, values.length);
-          indexedColumnChanged = true;
+          hasNewStamp = true;
         }
-        stamps[id] = stamp;
+        // An uncommitted NULL may be that of this transaction's own delete.
+        boolean clearsReference =
+            values[id] == null
+                && referencingColumnIds.get(id)
+                && (row.values()[id] != null || row.version() == 0);
+        stamps[id] = clearsReference ? Row.deriveClearingStamp(stamp) : stamp;
         keyStamp = keyColumnIds.get(id) ? stamp : keyStamp;
       }
     }
@@ -279,7 +293,8 @@ public final class TableSchema {
     return false;
   }
 
-  private boolean isSameKey(int columnId, @Nullable Object first, @Nullable Object second) {
+  /** Returns whether no index of the column can tell the two values apart. */
+  public boolean isSameKey(int columnId, @Nullable Object first, @Nullable Object second) {
     if (first == null || second == null || first.equals(second)) {
       return Objects.equals(first, second);
     }

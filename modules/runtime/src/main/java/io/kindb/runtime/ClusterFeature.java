@@ -98,6 +98,9 @@ public enum ClusterFeature {
   /** A single statement rewrites a table while it accepts writes, if the primary key stays. */
   ONLINE_REWRITES(5),
 
+  /** A delete records the parent of each cleared reference, and the rows that it had written. */
+  PARENT_KEYS_IN_DELETES(6),
+
   /** The answer to a merged scan may omit the partitions that its loop does not lead. */
   PARTIAL_MERGED_SCANS(5),
 

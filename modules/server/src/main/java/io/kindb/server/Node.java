@@ -120,6 +120,7 @@ public final class Node implements AutoCloseable {
               gateway,
               new BackupDeleteArchive(
                   gateway,
+                  this::getClusterId,
                   () -> fetchBackupUrl(loop),
                   options.objectStores(),
                   runtime.getDisk(),

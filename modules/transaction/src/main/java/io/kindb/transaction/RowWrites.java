@@ -7,6 +7,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,13 @@ public interface RowWrites {
   void restoreRow(TableSchema table, Row deletedRow, @Nullable Object[] values);
 
   /** Updates a row that this attempt read and has not written. The primary key may change. */
-  void updateRow(TableSchema table, Row row, @Nullable Object[] values);
+  default void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
+    updateRow(table, row, values, Set.of());
+  }
+
+  /** As above, for a statement that assigns {@code assignedColumnIds}, perhaps their old values. */
+  void updateRow(
+      TableSchema table, Row row, @Nullable Object[] values, Set<Integer> assignedColumnIds);
 
   /** As {@link #updateRow}, and gives the new version a {@link Row#backfillStamp}. */
   void backfillRow(TableSchema table, Row row, @Nullable Object[] values, long backfillStamp);

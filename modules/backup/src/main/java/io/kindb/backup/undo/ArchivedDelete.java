@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -77,7 +78,7 @@ final class ArchivedDelete implements DeleteSource, DeleteTracker.PageListener {
         new Location(
             page.commitPageId(),
             DeleteSummary.summarizePage(id, page).tableIds(),
-            !page.references().isEmpty(),
+            page.hasChangeOf(Set.of()),
             fileBytes + buffer.getSize(),
             encoded.content().length));
     buffer.writeRaw(encoded.content());

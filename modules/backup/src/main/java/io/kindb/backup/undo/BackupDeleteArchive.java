@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -35,6 +36,7 @@ import java.util.stream.Collectors;
  */
 public record BackupDeleteArchive(
     Gateway gateway,
+    LongSupplier clusterIdSource,
     Supplier<Promise<Optional<String>>> urlSource,
     ObjectStore.Factory stores,
     Disk disk,
@@ -163,7 +165,12 @@ public record BackupDeleteArchive(
               var archive = new Archive(stores, url.get(), gateway.clusterVersion());
               return gateway
                   .loop()
-                  .executeBlocking(archive::readIndex)
+                  .executeBlocking(
+                      () -> {
+                        ArchiveIndex index = archive.readIndex();
+                        archive.checkOwner(clusterIdSource.getAsLong());
+                        return index;
+                      })
                   .map(
                       index -> {
                         List<ArchiveIndex.Base> bases = index.listFirstBases();

@@ -1,13 +1,18 @@
 package io.kindb.partition.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.DeleteLog;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the changes of one delete into the pages of the {@link DeleteLog}. */
 public final class DeletePageBuilder {
@@ -21,14 +26,31 @@ public final class DeletePageBuilder {
   private long rowBytes;
 
   public void addRoot(TableSchema table, Row row) {
-    roots.add(new DeletePage.Root(table.getId(), table.encodePrimaryKeyValues(row)));
+    addRoot(new DeletePage.Root(table.getId(), table.encodePrimaryKeyValues(row)));
+  }
+
+  public void addRoot(DeletePage.Root root) {
+    roots.add(root);
   }
 
   public void addDeletedRow(byte[] key, byte[] storedValue) {
-    rowBytes += storedValue.length;
+    changes.add(retainRow(key, storedValue));
+  }
+
+  /** Adds a deleted row that an undo can only report. */
+  public void addDiscardedRow(byte[] key) {
+    changes.add(new DeletePage.DeletedRow(key, OMITTED_VALUE));
+  }
+
+  /** {@code earlierValue} is stored at the earlier key of {@code write}, if it has one. */
+  public void addWrittenRow(DeleteIntent.OwnWrite write, byte @Nullable [] earlierValue) {
     changes.add(
-        new DeletePage.DeletedRow(
-            key, rowBytes > MAX_RETAINED_BYTES ? OMITTED_VALUE : storedValue));
+        new DeletePage.WrittenRow(
+            write.key(),
+            write.creationStamp(),
+            earlierValue == null
+                ? null
+                : retainRow(requireNonNull(write.earlierKey()), earlierValue)));
   }
 
   public void addReference(DeletePage.NulledReference reference) {
@@ -39,6 +61,7 @@ public final class DeletePageBuilder {
   public List<DeleteLog.EncodedPage> encodePages(
       Leadership leadership, TransactionId deleteId, int roleId, long commitPageId) {
     ClusterVersion version = leadership.context.runtime().getClusterVersion();
+    boolean hasParentKeys = version.isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
     var pages = new ArrayList<DeleteLog.EncodedPage>(1);
     for (int index = 0; index < changes.size(); ) {
       var page =
@@ -48,6 +71,7 @@ public final class DeletePageBuilder {
               roleId,
               new ArrayList<>(1),
               new ArrayList<>(),
+              new ArrayList<>(0),
               new ArrayList<>(0));
       int startIndex = index;
       int endIndex = Math.min(changes.size(), index + DeletePage.MAX_CHANGE_COUNT);
@@ -55,7 +79,9 @@ public final class DeletePageBuilder {
         byteCount += changes.get(index).computeSizeBytes();
         switch (changes.get(index)) {
           case DeletePage.DeletedRow row -> page.rows().add(row);
-          case DeletePage.NulledReference reference -> page.references().add(reference);
+          case DeletePage.NulledReference reference ->
+              page.references().add(hasParentKeys ? reference : reference.withParent(null));
+          case DeletePage.WrittenRow row -> page.writtenRows().add(row);
         }
       }
       // A root is also a change, so this bounds the size of each page.
@@ -64,5 +90,11 @@ public final class DeletePageBuilder {
       pages.add(DeleteLog.EncodedPage.encodePage(version, deleteId, page));
     }
     return pages;
+  }
+
+  private DeletePage.DeletedRow retainRow(byte[] key, byte[] storedValue) {
+    rowBytes += storedValue.length;
+    return new DeletePage.DeletedRow(
+        key, rowBytes > MAX_RETAINED_BYTES ? OMITTED_VALUE : storedValue);
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,37 @@ import org.jspecify.annotations.Nullable;
  * @param cascadeId the delete whose SET NULL steps the transaction applies, or null for a client's
  * @param rootKeys the rows that a statement deletes
  * @param descendantKeys the rows that a referential action deletes
- * @param nulledKeys the rows that lose their references to deleted rows
+ * @param nulledKeys before cluster version 6, the rows that lose their references to deleted rows
+ * @param discardedKeys the deleted rows of tables that the transaction has then dropped or replaced
+ * @param insertedRoots the rows that a statement deletes, if the transaction had inserted all those
  */
 public record DeleteIntent(
     @Nullable TransactionId cascadeId,
     int roleId,
     List<byte[]> rootKeys,
     List<byte[]> descendantKeys,
-    List<byte[]> nulledKeys) {
+    List<byte[]> nulledKeys,
+    @Since(6) List<DeletePage.NulledReference> references,
+    @Since(6) List<OwnWrite> ownWrites,
+    @Since(6) List<byte[]> discardedKeys,
+    @Since(6) List<DeletePage.Root> insertedRoots) {
+  /**
+   * Asks for a {@link DeletePage.WrittenRow}.
+   *
+   * @param earlierKey the row's key before the transaction, which is in this partition, or null
+   */
+  public record OwnWrite(byte[] key, long creationStamp, byte @Nullable [] earlierKey) {}
+
   public static DeleteIntent createEmpty(@Nullable TransactionId cascadeId, int roleId) {
     return new DeleteIntent(
-        cascadeId, roleId, new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
+        cascadeId,
+        roleId,
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0),
+        new ArrayList<>(0));
   }
 }

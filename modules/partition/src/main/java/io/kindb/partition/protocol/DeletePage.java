@@ -1,16 +1,25 @@
 package io.kindb.partition.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Column;
+import io.kindb.catalog.DataType;
+import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
+import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Since;
+import io.kindb.runtime.Tag;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one delete has changed in one log entry of a partition, or a part of that. A <em>delete</em>
@@ -19,6 +28,7 @@ import java.util.Set;
  * @param pageId a timestamp, which is unique in the partition
  * @param commitPageId 0, or the id of a page without which this one is void
  * @param roleId the role that has deleted {@code roots}
+ * @param writtenRows the transaction's own writes that its cascades may remove after the commit
  */
 public record DeletePage(
     long pageId,
@@ -26,7 +36,8 @@ public record DeletePage(
     int roleId,
     List<Root> roots,
     List<DeletedRow> rows,
-    List<NulledReference> references) {
+    List<NulledReference> references,
+    @Since(6) List<WrittenRow> writtenRows) {
   public static final Codec<DeletePage> STORED_CODEC = RecordCodec.create(DeletePage.class);
 
   /** A page ends with the row that reaches this size or {@link #MAX_CHANGE_COUNT}. */
@@ -40,7 +51,7 @@ public record DeletePage(
   /** A row that a statement has named, with its key columns in the form of {@code ValueCodec}. */
   public record Root(int tableId, byte[] primaryKeyValues) {}
 
-  /** A deleted row or a nulled reference. */
+  /** A deleted row, a nulled reference or a written row. */
   public sealed interface Change {
     int tableId();
 
@@ -60,10 +71,94 @@ public record DeletePage(
     }
   }
 
-  /** The referencing columns of one row that were set to NULL. */
-  public record NulledReference(int tableId, byte[] primaryKeyValues, List<NulledColumn> columns)
+  /**
+   * A row that the deleting transaction has committed at {@code key}. If the delete has it among
+   * its rows, {@code earlierRow} is restored instead.
+   *
+   * @param earlierRow the version before the transaction, or null if that has inserted the row
+   */
+  public record WrittenRow(byte[] key, long creationStamp, @Nullable DeletedRow earlierRow)
       implements Change {
-    /** Describes the columns of foreign keys that are NULL in {@code newRow} alone. */
+    @Override
+    public int tableId() {
+      return Keys.getRelationId(key);
+    }
+
+    @Override
+    public int computeSizeBytes() {
+      return key.length + Long.BYTES + (earlierRow == null ? 0 : earlierRow.computeSizeBytes());
+    }
+  }
+
+  /** What was known of a reference's parent when the reference was recorded. */
+  public enum ParentState {
+    /** The delete removes it. */
+    @Tag(0)
+    DELETED,
+    /** The reference belongs to the delete only if a cascade has removed it. */
+    @Tag(1)
+    UNDECIDED,
+    /** The delete removes it, but retains no row with that key. */
+    @Tag(2)
+    NOT_RETAINED
+  }
+
+  /**
+   * The key that a reference named. It does not depend on the foreign key, which may be dropped.
+   *
+   * @param keptValues the values of those of {@code childColumnIds} that were not set to NULL
+   */
+  public record ParentKey(
+      int tableId,
+      List<Integer> columnIds,
+      List<Integer> childColumnIds,
+      byte[] keptValues,
+      ParentState state) {
+    public ParentKey withState(ParentState newState) {
+      return new ParentKey(tableId, columnIds, childColumnIds, keptValues, newState);
+    }
+  }
+
+  /**
+   * The columns of one reference that were set to NULL.
+   *
+   * @param parent null before cluster version 6, where the columns may be of several references
+   */
+  public record NulledReference(
+      int tableId,
+      byte[] primaryKeyValues,
+      List<NulledColumn> columns,
+      @Since(6) @Nullable ParentKey parent)
+      implements Change {
+    /** Describes the reference that {@code oldRow} has and {@code newRow} has lost. */
+    public static NulledReference create(
+        Table table, ForeignKey foreignKey, Row oldRow, Row newRow, ParentState state) {
+      var columns = new ArrayList<NulledColumn>(1);
+      var keptValues = new ByteWriter(16);
+      for (int id : foreignKey.childColumnIds()) {
+        boolean isNulled = newRow.values()[id] == null;
+        ByteWriter writer = isNulled ? new ByteWriter(16) : keptValues;
+        ValueCodec.writeValue(writer, getDataType(table, id), requireNonNull(oldRow.values()[id]));
+        if (isNulled) {
+          columns.add(new NulledColumn(id, newRow.getColumnStamp(id), writer.toByteArray()));
+        }
+      }
+      return new NulledReference(
+          table.id(),
+          table.encodePrimaryKeyValues(newRow),
+          columns,
+          new ParentKey(
+              foreignKey.parentTableId(),
+              foreignKey.parentColumnIds(),
+              foreignKey.childColumnIds(),
+              keptValues.toByteArray(),
+              state));
+    }
+
+    /**
+     * For a prepare before cluster version 6: describes the columns of foreign keys that are NULL
+     * in {@code newRow} alone.
+     */
     public static NulledReference compareRows(TableSchema table, Row oldRow, Row newRow) {
       var columns = new ArrayList<NulledColumn>(1);
       for (Column column : table.getTable().columns()) {
@@ -75,13 +170,42 @@ public record DeletePage(
           columns.add(new NulledColumn(id, newRow.getColumnStamp(id), writer.toByteArray()));
         }
       }
-      return new NulledReference(table.getId(), table.encodePrimaryKeyValues(oldRow), columns);
+      return new NulledReference(
+          table.getId(), table.encodePrimaryKeyValues(oldRow), columns, /* parent= */ null);
+    }
+
+    public NulledReference withParent(@Nullable ParentKey newParent) {
+      return new NulledReference(tableId, primaryKeyValues, columns, newParent);
+    }
+
+    /** Returns, by column id of {@code table}, the values that the recorded columns had. */
+    public @Nullable Object[] decodeOldValues(Table table) {
+      @Nullable Object[] values = new Object[table.columns().size()];
+      for (NulledColumn column : columns) {
+        values[column.columnId] =
+            ValueCodec.readValue(
+                new ByteReader(column.oldValue), getDataType(table, column.columnId));
+      }
+      if (parent != null) {
+        var reader = new ByteReader(parent.keptValues);
+        for (int id : parent.childColumnIds) {
+          if (values[id] == null) {
+            values[id] = ValueCodec.readValue(reader, getDataType(table, id));
+          }
+        }
+      }
+      return values;
     }
 
     @Override
     public int computeSizeBytes() {
       return primaryKeyValues.length
+          + (parent == null ? 0 : Long.BYTES + parent.keptValues.length)
           + columns.stream().mapToInt(column -> Long.BYTES + column.oldValue.length).sum();
+    }
+
+    private static DataType getDataType(Table table, int columnId) {
+      return table.columns().get(columnId).type().dataType();
     }
 
     private static boolean isReferencing(TableSchema table, int columnId) {
@@ -93,19 +217,37 @@ public record DeletePage(
   /** {@code stamp} is that of the write of NULL, so it reveals every later write. */
   public record NulledColumn(int columnId, long stamp, byte[] oldValue) {}
 
-  /** Returns whether the page has a row of {@code tableIds} or, if that is empty, a reference. */
+  /**
+   * Returns whether the page has a row of {@code tableIds} or, if that is empty, another change.
+   */
   public boolean hasChangeOf(Set<Integer> tableIds) {
     return tableIds.isEmpty()
-        ? !references.isEmpty()
+        ? getChangeCount() > rows.size()
         : rows.stream().anyMatch(row -> tableIds.contains(row.tableId()));
   }
 
   public int getChangeCount() {
-    return rows.size() + references.size();
+    return rows.size() + references.size() + writtenRows.size();
   }
 
-  /** The rows precede the references. */
+  /** Returns how many changes depend on which rows the cascades have removed. */
+  public long countUndecidedChanges() {
+    return writtenRows.size()
+        + references.stream()
+            .filter(
+                reference ->
+                    reference.parent != null && reference.parent.state == ParentState.UNDECIDED)
+            .count();
+  }
+
+  /** The rows precede the references, and those the written rows. */
   public Change getChange(int index) {
-    return index < rows.size() ? rows.get(index) : references.get(index - rows.size());
+    int referenceIndex = index - rows.size();
+    if (referenceIndex < 0) {
+      return rows.get(index);
+    }
+    return referenceIndex < references.size()
+        ? references.get(referenceIndex)
+        : writtenRows.get(referenceIndex - references.size());
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -9,6 +10,7 @@ import java.util.TreeSet;
  * The sum of some pages of one delete.
  *
  * @param tableIds the tables of the deleted rows
+ * @param undecidedCount see {@link DeletePage#countUndecidedChanges}
  */
 public record DeleteSummary(
     TransactionId deleteId,
@@ -16,7 +18,8 @@ public record DeleteSummary(
     List<DeletePage.Root> roots,
     SortedSet<Integer> tableIds,
     long rowCount,
-    long referenceCount) {
+    long referenceCount,
+    @Since(6) long undecidedCount) {
   public static DeleteSummary summarizePage(TransactionId deleteId, DeletePage page) {
     var tableIds = new TreeSet<Integer>();
     page.rows().forEach(row -> tableIds.add(row.tableId()));
@@ -26,12 +29,14 @@ public record DeleteSummary(
         new ArrayList<>(page.roots()),
         tableIds,
         page.rows().size(),
-        page.references().size());
+        page.references().size(),
+        page.countUndecidedChanges());
   }
 
   /** Returns the same sums with other roots, which the role {@code newRoleId} has deleted. */
   public DeleteSummary withRoots(int newRoleId, List<DeletePage.Root> newRoots) {
-    return new DeleteSummary(deleteId, newRoleId, newRoots, tableIds, rowCount, referenceCount);
+    return new DeleteSummary(
+        deleteId, newRoleId, newRoots, tableIds, rowCount, referenceCount, undecidedCount);
   }
 
   /** {@code parts} is not empty, and belongs to one delete. */
@@ -44,14 +49,22 @@ public record DeleteSummary(
     int roleId = 0;
     long rowCount = 0;
     long referenceCount = 0;
+    long undecidedCount = 0;
     for (DeleteSummary part : parts) {
       roots.addAll(part.roots);
       tableIds.addAll(part.tableIds);
       roleId = part.roots.isEmpty() ? roleId : part.roleId;
       rowCount += part.rowCount;
       referenceCount += part.referenceCount;
+      undecidedCount += part.undecidedCount;
     }
     return new DeleteSummary(
-        parts.getFirst().deleteId, roleId, roots, tableIds, rowCount, referenceCount);
+        parts.getFirst().deleteId,
+        roleId,
+        roots,
+        tableIds,
+        rowCount,
+        referenceCount,
+        undecidedCount);
   }
 }

@@ -32,6 +32,9 @@ public record SetNullWrites(List<Write> writes, DeletePage.NulledReference refer
         changes.addedKeys().forEach(key -> writes.add(new Write.PutEntry(key)));
       }
     }
-    return new SetNullWrites(writes, DeletePage.NulledReference.compareRows(table, row, updated));
+    return new SetNullWrites(
+        writes,
+        DeletePage.NulledReference.create(
+            table.getTable(), edge.getForeignKey(), row, updated, DeletePage.ParentState.DELETED));
   }
 }

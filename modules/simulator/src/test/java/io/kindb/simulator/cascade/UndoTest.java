@@ -3,11 +3,9 @@ package io.kindb.simulator.cascade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.control.AdminRequest;
 import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.simulator.cluster.TwoClientTestBase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code kindb.deletes} and {@code kindb.undo_delete}. {@code UndoWorkload} covers the faults. */
-class UndoTest extends TwoClientTestBase {
+class UndoTest extends UndoTestBase {
   private static final List<String> TABLES = List.of("workspaces", "users", "projects", "tasks");
 
   @BeforeEach
@@ -330,42 +328,11 @@ class UndoTest extends TwoClientTestBase {
     assertThat(client.query("SELECT 1 FROM projects WHERE id = 1")).isEmpty();
   }
 
-  private void setRetention(int seconds) {
-    simulation.await(
-        cluster.callAdmin(new AdminRequest.Configure(null, null, null, null, null, seconds)));
-    simulation.runFor(3_000);
-  }
-
   private void assertUndoFails(String id, SqlState expected) {
     assertThat(
             otherClient
                 .awaitResult("SELECT kindb.undo_delete('%s', true)".formatted(id))
                 .getSqlState())
         .isEqualTo(expected);
-  }
-
-  private String findNewestId() {
-    return (String)
-        client.query("SELECT delete_id FROM kindb.deletes LIMIT 1").getFirst().getFirst();
-  }
-
-  private List<String> undoDelete(String id, boolean applies) {
-    return otherClient
-        .query(
-            """
-            SELECT concat(line ->> 'outcome', ' ', line ->> 'count', ' ', line ->> 'kind', ' ',
-              line ->> 'table_name', ': ' || (line ->> 'reason'),
-              (SELECT string_agg(' ' || key, '' ORDER BY key) FROM jsonb_array_elements_text(line -> 'keys') key))
-            FROM jsonb_array_elements(kindb.undo_delete('%s', %b)) line"""
-                .formatted(id, applies))
-        .stream()
-        .map(row -> (String) row.getFirst())
-        .toList();
-  }
-
-  private List<Object> readTables(List<String> tables) {
-    return tables.stream()
-        .<Object>map(table -> client.query("SELECT * FROM %s ORDER BY id".formatted(table)))
-        .toList();
   }
 }

@@ -159,7 +159,7 @@ final class RowTriggers {
         routines.fireBefore(firing).then(result -> validateRow(constraints, values, result)),
         newValues -> {
           watchKeyChanges(row.values(), newValues);
-          frame.getRowWrites().updateRow(table, row, newValues);
+          frame.getRowWrites().updateRow(table, row, newValues, constraints.assignedColumnIds());
           return routines.queueAfter(firing.withResult(newValues));
         });
   }

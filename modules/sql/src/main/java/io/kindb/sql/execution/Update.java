@@ -165,7 +165,10 @@ public record Update(
     if (frame.getExecution().isWrittenByOtherPart((Row) row[values.length])) {
       return null;
     }
-    frame.getRowWrites().updateRow(constraints.table(), (Row) row[values.length], values);
+    frame
+        .getRowWrites()
+        .updateRow(
+            constraints.table(), (Row) row[values.length], values, constraints.assignedColumnIds());
     return new ColumnRange(0, values.length).mergeRow(row, values, 0);
   }
 

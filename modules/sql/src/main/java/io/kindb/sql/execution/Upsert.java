@@ -216,7 +216,10 @@ public record Upsert(
                 frame
                     .getRowWrites()
                     .updateRow(
-                        constraints.table(), existing, constraints.validateRow(frame, values));
+                        constraints.table(),
+                        existing,
+                        constraints.validateRow(frame, values),
+                        constraints.assignedColumnIds());
                 written.add(values);
               }
               return Promise.done();

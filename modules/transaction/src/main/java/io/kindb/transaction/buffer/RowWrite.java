@@ -4,6 +4,7 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -106,13 +107,23 @@ public sealed interface RowWrite {
   /** The caller must call {@link Put#checkIndexValues}. */
   static Put createUncheckedPut(
       TableSchema table, @Nullable Row oldRow, @Nullable Object[] values, RandomGenerator random) {
+    return createUncheckedPut(table, oldRow, values, Set.of(), random);
+  }
+
+  /** As above. See {@link TableSchema#updateRowWithoutLimits} for {@code assignedColumnIds}. */
+  static Put createUncheckedPut(
+      TableSchema table,
+      @Nullable Row oldRow,
+      @Nullable Object[] values,
+      Set<Integer> assignedColumnIds,
+      RandomGenerator random) {
     KeyCodec keyCodec = table.getPrimaryKeyCodec();
     long stamp = Row.generateStamp(random);
     Row row =
         oldRow != null
                 && Arrays.equals(
                     oldRow.key(), keyCodec.encodePrefix(keyCodec.extractValues(values)))
-            ? table.updateRowWithoutLimits(oldRow, values, stamp)
+            ? table.updateRowWithoutLimits(oldRow, values, assignedColumnIds, stamp)
             : table.createUncheckedRow(
                 values, oldRow == null ? stamp : oldRow.computeMovedStamp(stamp));
     return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));

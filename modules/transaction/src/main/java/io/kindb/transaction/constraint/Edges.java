@@ -12,6 +12,7 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
@@ -206,6 +207,39 @@ public final class Edges {
       }
     }
     return affectedIds;
+  }
+
+  /** Returns the ids of the tables whose rows a tombstone in {@code table} can delete. */
+  public static List<Integer> listCascadedTableIds(TableSchema table) {
+    return listReachableEdges(table).stream()
+        .filter(edge -> edge.getDeleteBehavior() == DeleteBehavior.CASCADE)
+        .map(edge -> edge.getChild().getId())
+        .toList();
+  }
+
+  /**
+   * Identifies a key of {@code parent} without its foreign key or index, which may be gone. Returns
+   * null if the key has a NULL.
+   *
+   * @param columnIds the positions in {@code rowValues} of the values of {@code parentColumnIds}
+   */
+  public static byte @Nullable [] encodeParentIdentity(
+      Table parent,
+      List<Integer> parentColumnIds,
+      @Nullable Object[] rowValues,
+      List<Integer> columnIds) {
+    var writer = new ByteWriter(32);
+    writer.writeRaw(Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, parent.id()));
+    for (int index = 0; index < columnIds.size(); index++) {
+      Object value = rowValues[columnIds.get(index)];
+      if (value == null) {
+        return null;
+      }
+      Column column = parent.columns().get(parentColumnIds.get(index));
+      writer.writeVarInt(column.id());
+      ValueCodec.writeKey(writer, column.type().dataType(), value);
+    }
+    return writer.toByteArray();
   }
 
   /** Returns whether a delete from {@code table} can cause an action that no tombstone performs. */

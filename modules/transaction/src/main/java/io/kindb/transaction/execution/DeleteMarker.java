@@ -2,62 +2,178 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Edge;
+import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.partition.protocol.DeleteIntent;
-import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.protocol.DeletePage;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowHistory;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.Edges;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a commit request the {@link DeleteIntent} of each partition in which it deletes. */
+/**
+ * Gives a commit request the {@link DeleteIntent} of each partition in which it deletes. It reads
+ * the buffer's whole log, since the net effect lacks the references that the transaction has
+ * assigned and then cleared, and the tables that it has dropped.
+ */
 final class DeleteMarker {
-  private DeleteMarker() {}
+  private final TransactionState state;
+  private final WriteBuffer buffer;
+  private final Schema schema;
+  private final CommitRequest request;
+  private final int roleId;
 
-  static void markDeletes(
-      WriteBuffer buffer, List<RowDelta> deltas, CommitRequest request, int roleId) {
-    Function<byte[], DeleteIntent> intents = key -> request.addDeleteIntent(key, null, roleId);
-    var deletes = new ArrayList<RowDelta>(0);
-    var updates = new ArrayList<RowDelta>(0);
-    for (RowDelta delta : deltas) {
-      RowChange change = delta.change();
-      Row base = change.base();
-      if (base == null) {
-        if (change.kind() == RowChange.Kind.BLIND_DELETE) {
-          var _ = intents.apply(change.key());
-        }
-      } else if (base.isSameRow(change.row())) {
-        updates.add(delta);
-      } else {
-        RowChange delete = findDelete(buffer, base);
-        if (delete != null) {
-          deletes.add(delta);
-          DeleteIntent intent = intents.apply(change.key());
-          if (!change.kind().createsTombstone()) {
-            (delete.cascaded() ? intent.descendantKeys() : intent.rootKeys()).add(change.key());
-          }
+  /** The intent of the first deleted row, which also gets the records that have no partition. */
+  private @Nullable DeleteIntent firstIntent;
+
+  private boolean hasRoot;
+
+  DeleteMarker(TransactionState state, Schema schema, CommitRequest request, int roleId) {
+    this.state = state;
+    buffer = state.getBuffer();
+    this.schema = schema;
+    this.request = request;
+    this.roleId = roleId;
+  }
+
+  /** {@code deltas} must span all changes of the buffer. */
+  void markDeletes(List<RowDelta> deltas) {
+    deltas.forEach(delta -> markDeletedRow(delta.change()));
+    if (firstIntent == null) {
+      return;
+    }
+    boolean hasParentKeys =
+        state.getGateway().clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
+    if (hasParentKeys && (deltas.size() < buffer.getSize() || !hasRoot)) {
+      buffer.listChanges().forEach(this::markUnretainedRow);
+    }
+    if (buffer.hasLiveRows()) {
+      markLiveRows(hasParentKeys);
+    }
+  }
+
+  private void markDeletedRow(RowChange change) {
+    Row base = change.base();
+    RowChange delete = base == null || base.isSameRow(change.row()) ? null : findDelete(base);
+    if (delete == null && change.kind() != RowChange.Kind.BLIND_DELETE) {
+      return;
+    }
+    DeleteIntent intent = getIntent(change.key());
+    firstIntent = firstIntent == null ? intent : firstIntent;
+    if (change.kind().createsTombstone()) {
+      hasRoot = true;
+    } else if (requireNonNull(delete).cascaded()) {
+      intent.descendantKeys().add(change.key());
+    } else {
+      hasRoot = true;
+      intent.rootKeys().add(change.key());
+    }
+  }
+
+  /** Marks a deleted row of a dropped table, or an inserted root by which to list the delete. */
+  private void markUnretainedRow(RowChange change) {
+    DeleteIntent intent = requireNonNull(firstIntent);
+    TableSchema table = schema.findTable(change.tableId());
+    Row oldRow = change.getOldRow();
+    if (oldRow == null) {
+      return;
+    }
+    if (table == null) {
+      if (change.previous() == null && findDelete(oldRow) != null) {
+        intent.discardedKeys().add(change.key());
+      }
+    } else if (!hasRoot
+        && isDelete(change)
+        && !change.cascaded()
+        && intent.insertedRoots().size() < DeletePage.MAX_CHANGE_COUNT) {
+      intent
+          .insertedRoots()
+          .add(new DeletePage.Root(table.getId(), table.encodePrimaryKeyValues(oldRow)));
+    }
+  }
+
+  private void markLiveRows(boolean hasParentKeys) {
+    var cascadedTableIds = new HashSet<Integer>();
+    for (int tableId : hasParentKeys ? buffer.getTombstoneTableIds() : Set.<Integer>of()) {
+      TableSchema table = schema.findTable(tableId);
+      cascadedTableIds.addAll(table == null ? List.of() : Edges.listCascadedTableIds(table));
+    }
+    ClearedReferences references = collectParents(cascadedTableIds);
+    var history = new RowHistory(buffer);
+    for (RowChange change : buffer.listChanges()) {
+      Row row = change.row();
+      if (row == null
+          || requireNonNull(buffer.findChange(change.key())).position() != change.position()) {
+        continue;
+      }
+      List<RowHistory.Version> versions = history.listEarlierVersions(change);
+      TableSchema table = schema.findTable(change.tableId());
+      for (ClearedReferences.Match match :
+          references.listMatches(change.tableId(), row, versions)) {
+        if (hasParentKeys) {
+          (table == null ? requireNonNull(firstIntent) : getIntent(row.key()))
+              .references()
+              .add(match.reference());
+        } else if (table != null && match.isCommitted() && row.isSameRow(change.base())) {
+          getIntent(row.key()).nulledKeys().add(row.key());
         }
       }
-    }
-    if (!deletes.isEmpty() && !updates.isEmpty()) {
-      Set<byte[]> parentKeys = collectReferencedKeys(deletes);
-      for (RowDelta update : updates) {
-        if (clearsReference(update, parentKeys)) {
-          intents.apply(update.change().key()).nulledKeys().add(update.change().key());
-        }
+      if (table != null && mayBeCascaded(table, row, cascadedTableIds)) {
+        markOwnWrite(row, versions);
       }
     }
   }
 
+  private ClearedReferences collectParents(Set<Integer> cascadedTableIds) {
+    var references =
+        new ClearedReferences(
+            schema, state.getTransactionSchema().getForeignKeyHistory(), cascadedTableIds);
+    for (RowChange change : buffer.listChanges()) {
+      Row oldRow = change.getOldRow();
+      boolean isCommitted = change.previous() == null;
+      if (oldRow != null && (isCommitted ? findDelete(oldRow) != null : isDelete(change))) {
+        references.addParent(change.tableId(), oldRow, isCommitted);
+      }
+    }
+    return references;
+  }
+
+  private void markOwnWrite(Row row, List<RowHistory.Version> versions) {
+    byte[] earlierKey =
+        versions.isEmpty() || !versions.getLast().isCommitted()
+            ? null
+            : versions.getLast().row().key();
+    getIntent(earlierKey == null ? row.key() : earlierKey)
+        .ownWrites()
+        .add(new DeleteIntent.OwnWrite(row.key(), row.creationStamp(), earlierKey));
+  }
+
+  /** The transaction itself deletes its own writes that reference one of its deleted rows. */
+  private static boolean mayBeCascaded(TableSchema table, Row row, Set<Integer> cascadedTableIds) {
+    return cascadedTableIds.contains(table.getId())
+        && table.getParentEdges().stream()
+            .anyMatch(
+                edge ->
+                    edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+                        && cascadedTableIds.contains(edge.getParent().getId())
+                        && Edges.computeParentKey(edge, row) != null);
+  }
+
+  private static boolean isDelete(RowChange change) {
+    return change.row() == null && !change.rekeyed();
+  }
+
   /** Returns the change that has deleted {@code base}, perhaps under a new primary key, or null. */
-  private static @Nullable RowChange findDelete(WriteBuffer buffer, Row base) {
+  private @Nullable RowChange findDelete(Row base) {
     RowChange removal = buffer.findRemoval(base);
     while (removal != null && removal.rekeyed()) {
       removal = buffer.findRemoval(buffer.getMovedRow(removal));
@@ -65,24 +181,7 @@ final class DeleteMarker {
     return removal;
   }
 
-  private static Set<byte[]> collectReferencedKeys(List<RowDelta> deletes) {
-    Set<byte[]> keys = KeyMap.createLookupSet();
-    for (RowDelta delete : deletes) {
-      keys.addAll(Edges.listReferencedKeys(delete.table(), requireNonNull(delete.change().base())));
-    }
-    return keys;
-  }
-
-  /** Any edge counts, since a framework may clear the references itself before it deletes. */
-  private static boolean clearsReference(RowDelta update, Set<byte[]> parentKeys) {
-    for (Edge edge : update.table().getParentEdges()) {
-      byte[] oldKey = Edges.computeParentKey(edge, requireNonNull(update.change().base()));
-      if (oldKey != null
-          && parentKeys.contains(oldKey)
-          && Edges.computeParentKey(edge, requireNonNull(update.getNewRow())) == null) {
-        return true;
-      }
-    }
-    return false;
+  private DeleteIntent getIntent(byte[] rowKey) {
+    return request.addDeleteIntent(rowKey, /* cascadeId= */ null, roleId);
   }
 }

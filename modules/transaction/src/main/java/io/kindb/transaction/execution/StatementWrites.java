@@ -221,10 +221,12 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   }
 
   @Override
-  public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
+  public void updateRow(
+      TableSchema table, Row row, @Nullable Object[] values, Set<Integer> assignedColumnIds) {
     attempt.checkUnchanged(row);
     addUncheckedPut(
-        RowWrite.createUncheckedPut(table, row, values, state.getGateway().loop().getRandom()));
+        RowWrite.createUncheckedPut(
+            table, row, values, assignedColumnIds, state.getGateway().loop().getRandom()));
   }
 
   @Override

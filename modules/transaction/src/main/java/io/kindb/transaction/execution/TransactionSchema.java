@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionSchema {
   private final TransactionState state;
   private final PublicationHistory publicationHistory = new PublicationHistory();
+  private final ForeignKeyHistory foreignKeyHistory = new ForeignKeyHistory();
 
   /** The schema to which the buffered rows conform, or null if {@link #stagedCatalog} is newer. */
   private @Nullable Schema current;
@@ -162,6 +163,7 @@ public final class TransactionSchema {
     }
     buffer.recordDroppedTables(getCurrent());
     publicationHistory.recordSchemaChange(buffer, previous, getCurrent());
+    foreignKeyHistory.recordSchemaChange(buffer, previous, getCurrent());
     for (TableSchema table : getCurrent().getTables()) {
       if (buffer.mayHaveChanges(table.getId())) {
         new BufferConverter(buffer, table)
@@ -172,6 +174,10 @@ public final class TransactionSchema {
 
   PublicationHistory getPublicationHistory() {
     return publicationHistory;
+  }
+
+  ForeignKeyHistory getForeignKeyHistory() {
+    return foreignKeyHistory;
   }
 
   public void setCommitCatalog(Catalog catalog) {

@@ -264,7 +264,7 @@ final class WriteAttempt {
     settings.commitGuard().listConditions().forEach(request::addCondition);
     settings.commitGuard().listWrites().forEach(request::addWrite);
     if (state.getGateway().clusterVersion().isActive(ClusterFeature.UNDO)) {
-      DeleteMarker.markDeletes(scope.buffer(), deltas, request, settings.roleId());
+      new DeleteMarker(state, scope.schema(), request, settings.roleId()).markDeletes(deltas);
     }
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
     return state

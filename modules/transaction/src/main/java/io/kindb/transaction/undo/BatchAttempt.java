@@ -130,9 +130,10 @@ final class BatchAttempt {
                 group.stream().filter(Restoration::isPending).toList()));
   }
 
-  private Promise<Unit> readReferencingRows(TableSchema table, List<Restoration> group) {
+  private Promise<Unit> readReferencingRows(TableSchema table, List<Restoration> pending) {
     rows.getWrites().checkWritable(table);
-    if (!group.getFirst().isReference()) {
+    List<Restoration> group = pending.stream().filter(Restoration::isReference).toList();
+    if (group.isEmpty()) {
       return Promise.done();
     }
     var keyValues = new ArrayList<@Nullable Object[]>();
@@ -250,7 +251,9 @@ final class BatchAttempt {
       if (key == null || hasParent(key)) {
         continue;
       }
-      if (!child.isReference() && edge.getDeleteBehavior() == DeleteBehavior.SET_NULL) {
+      if (child.completesRow) {
+        child.omitReference(edge);
+      } else if (!child.isReference() && edge.getDeleteBehavior() == DeleteBehavior.SET_NULL) {
         child.setValues(edge.clearReference(child.getNewRow().values()));
         child.lacksReference = true;
       } else {

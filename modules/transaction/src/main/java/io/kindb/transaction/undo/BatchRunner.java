@@ -146,30 +146,38 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
   }
 
   private void recordOutcome(Restoration restoration) {
-    int tableId = restoration.item.change().tableId();
-    if (!restoration.wasUndone && restoration.skipReason != null) {
-      restoration.listSkippedKeys().forEach(key -> skippedKeyHashes.add(Keys.computeHash(key)));
-      report.addChange(
-          new UndoReport.Category(
-              tableId,
-              restoration.isReference(),
-              UndoReport.Outcome.SKIPPED,
-              restoration.skipReason),
-          restoration.findKeyValues());
+    boolean isReference = restoration.item.change() instanceof DeletePage.NulledReference;
+    String skipReason = restoration.skipReason;
+    if (restoration.wasUndone) {
+      addChange(restoration, isReference, UndoReport.Outcome.ALREADY_RESTORED);
+    }
+    if (restoration.wasUndone && !restoration.completesRow) {
       return;
     }
-    UndoReport.Outcome outcome =
-        restoration.wasUndone ? UndoReport.Outcome.ALREADY_RESTORED : UndoReport.Outcome.RESTORED;
-    report.addChange(
-        new UndoReport.Category(tableId, restoration.isReference(), outcome, ""), null);
-    if (restoration.lacksReference) {
-      report.addChange(
-          new UndoReport.Category(
-              tableId, true, UndoReport.Outcome.SKIPPED, Restoration.PARENT_GONE),
-          restoration.findKeyValues());
+    if (skipReason != null) {
+      restoration.listSkippedKeys().forEach(key -> skippedKeyHashes.add(Keys.computeHash(key)));
+      addSkippedChange(restoration, restoration.isReference(), skipReason);
+      return;
     }
-    if (!request.applies() && !restoration.wasUndone) {
+    addChange(restoration, restoration.isReference(), UndoReport.Outcome.RESTORED);
+    if (restoration.lacksReference) {
+      addSkippedChange(restoration, /* isReference= */ true, Restoration.PARENT_GONE);
+    }
+    if (!request.applies()) {
       restoration.listPlannedKeys().forEach(key -> plannedKeyHashes.add(Keys.computeHash(key)));
     }
+  }
+
+  private void addChange(Restoration restoration, boolean isReference, UndoReport.Outcome outcome) {
+    report.addChange(
+        new UndoReport.Category(restoration.item.change().tableId(), isReference, outcome, ""),
+        null);
+  }
+
+  private void addSkippedChange(Restoration restoration, boolean isReference, String reason) {
+    report.addChange(
+        new UndoReport.Category(
+            restoration.item.change().tableId(), isReference, UndoReport.Outcome.SKIPPED, reason),
+        restoration.findKeyValues());
   }
 }

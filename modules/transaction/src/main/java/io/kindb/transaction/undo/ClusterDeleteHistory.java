@@ -1,5 +1,6 @@
 package io.kindb.transaction.undo;
 
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Undoes a delete in passes: one for each level of its tables, and then one for its references. */
@@ -85,12 +87,33 @@ public record ClusterDeleteHistory(
             gateway, database, request, errorFactory.apply(request.timeZone()), retries);
     MemoryReservation memory =
         gateway.loop().getMemoryBudget().createReservation(MemoryClass.WRITE_BUFFERS);
-    return Parallel.forEach(
-            passes,
-            /* windowSize= */ 1,
-            level -> new UndoPass(gateway, source, runner, memory, level).undoChanges())
+    var undecided = new UndecidedChanges(schema);
+    LongConsumer memoryCheck =
+        passBytes ->
+            reserveMemory(memory, passBytes + runner.getHeapBytes() + undecided.getHeapBytes());
+    return Promise.start(() -> undecided.readChanges(source, () -> memoryCheck.accept(0)))
+        .then(
+            _ ->
+                Parallel.forEach(
+                    passes,
+                    /* windowSize= */ 1,
+                    level ->
+                        new UndoPass(gateway, source, runner, undecided, memoryCheck, level)
+                            .undoChanges()))
         .andFinally(memory::close)
         .map(_ -> runner.getReport());
+  }
+
+  /** The batches need the rest of the class's share. */
+  private static void reserveMemory(MemoryReservation memory, long byteCount) {
+    long limitBytes = memory.getLimitBytes() * 3 / 4;
+    if (byteCount > limitBytes) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the undo needs more than %d bytes to order the rows".formatted(limitBytes))
+          .withField(SqlException.Field.HINT, "Repeat it through a node with more memory.");
+    }
+    MemoryRefusals.resizeOrRefuse(memory, byteCount);
   }
 
   private static SqlException createExpiredError(UndoRequest request) {

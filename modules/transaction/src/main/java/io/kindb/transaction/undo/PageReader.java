@@ -3,6 +3,7 @@ package io.kindb.transaction.undo;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.DeletePage;
+import io.kindb.partition.protocol.DeleteSummary;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 
 /**
  * Reads the pages of one {@link UndoPass} in rounds. In a large cluster each partition has few rows
@@ -34,15 +36,25 @@ final class PageReader {
 
   /** {@code tableIds} is empty for the references. */
   PageReader(DeleteSource source, SortedSet<Integer> tableIds) {
+    this(
+        source,
+        tableIds,
+        summary ->
+            tableIds.isEmpty()
+                ? summary.referenceCount() > 0
+                : !Collections.disjoint(tableIds, summary.tableIds()));
+  }
+
+  /** Reads only the partitions whose summaries satisfy {@code partitionFilter}. */
+  PageReader(
+      DeleteSource source, SortedSet<Integer> tableIds, Predicate<DeleteSummary> partitionFilter) {
     this.source = source;
     this.tableIds = tableIds;
     source
         .getSummaries()
         .forEach(
             (partitionId, summary) -> {
-              if (tableIds.isEmpty()
-                  ? summary.referenceCount() > 0
-                  : !Collections.disjoint(tableIds, summary.tableIds())) {
+              if (partitionFilter.test(summary)) {
                 cursors.add(new Cursor(partitionId, 0));
               }
             });

@@ -6,4 +6,8 @@ import io.kindb.partition.protocol.DeletePage;
 record UndoItem(PageAddress page, int index, DeletePage.Change change) {
   /** Identifies a page among those of its delete. */
   record PageAddress(int partitionId, long pageId) {}
+
+  UndoItem withChange(DeletePage.Change newChange) {
+    return new UndoItem(page, index, newChange);
+  }
 }

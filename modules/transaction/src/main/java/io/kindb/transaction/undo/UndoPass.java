@@ -1,17 +1,14 @@
 package io.kindb.transaction.undo;
 
-import io.kindb.catalog.MemoryRefusals;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.function.LongConsumer;
 
 /**
  * Reads the rows of one level of tables, or else the references, and undoes them one batch at a
@@ -46,19 +43,25 @@ final class UndoPass {
   private final Gateway gateway;
   private final PageReader reader;
   private final BatchRunner runner;
-  private final MemoryReservation memory;
+  private final UndecidedChanges undecidedChanges;
+  private final LongConsumer memoryCheck;
   private final DeferredRows deferredRows;
 
-  /** {@code tableIds} is empty for the references. */
+  /**
+   * @param memoryCheck reserves the heap of the undo with that of this pass, or throws
+   * @param tableIds empty for the references
+   */
   UndoPass(
       Gateway gateway,
       DeleteSource source,
       BatchRunner runner,
-      MemoryReservation memory,
+      UndecidedChanges undecidedChanges,
+      LongConsumer memoryCheck,
       SortedSet<Integer> tableIds) {
     this.gateway = gateway;
     this.runner = runner;
-    this.memory = memory;
+    this.undecidedChanges = undecidedChanges;
+    this.memoryCheck = memoryCheck;
     reader = new PageReader(source, tableIds);
     deferredRows = new DeferredRows(gateway.getLatestSchema(), tableIds);
   }
@@ -113,30 +116,18 @@ final class UndoPass {
     return Promise.repeatWhile(
             () -> {
               while (reader.hasBufferedPage() && !batch.isFull()) {
-                for (UndoItem item : reader.removePage()) {
-                  if (!deferredRows.tryAddItem(item)) {
+                for (UndoItem recorded : reader.removePage()) {
+                  UndoItem item = undecidedChanges.resolveItem(recorded);
+                  if (item != null && !deferredRows.tryAddItem(item)) {
                     batch.addUnit(List.of(item));
                   }
                 }
               }
-              reserveMemory();
+              memoryCheck.accept(deferredRows.getHeapBytes());
               return batch.isFull() || !reader.hasUnreadPages()
                   ? Promise.of(false)
                   : reader.readRound().map(_ -> true);
             })
         .map(_ -> batch);
-  }
-
-  /** The batches need the rest of the class's share. */
-  private void reserveMemory() {
-    long byteCount = deferredRows.getHeapBytes() + runner.getHeapBytes();
-    long limitBytes = memory.getLimitBytes() * 3 / 4;
-    if (byteCount > limitBytes) {
-      throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "the undo needs more than %d bytes to order the rows".formatted(limitBytes))
-          .withField(SqlException.Field.HINT, "Repeat it through a node with more memory.");
-    }
-    MemoryRefusals.resizeOrRefuse(memory, byteCount);
   }
 }

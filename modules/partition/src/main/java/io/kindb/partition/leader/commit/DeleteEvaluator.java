@@ -63,6 +63,13 @@ record DeleteEvaluator(
       pages.addDeletedRow(key, getOldValue(key));
     }
     intent.descendantKeys().forEach(key -> pages.addDeletedRow(key, getOldValue(key)));
+    intent.insertedRoots().forEach(pages::addRoot);
+    intent.discardedKeys().forEach(pages::addDiscardedRow);
+    intent.references().forEach(pages::addReference);
+    for (DeleteIntent.OwnWrite write : intent.ownWrites()) {
+      byte[] earlierKey = write.earlierKey();
+      pages.addWrittenRow(write, earlierKey == null ? null : getOldValue(earlierKey));
+    }
     if (!intent.nulledKeys().isEmpty()) {
       Set<byte[]> nulledKeys = KeyMap.createLookupSet();
       nulledKeys.addAll(intent.nulledKeys());

@@ -1,0 +1,146 @@
+package io.kindb.simulator.cascade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The undo of a transaction that writes or alters tables besides its delete. */
+class UndoOfBlockTest extends UndoTestBase {
+  private static final List<String> TABLES = List.of("projects", "tasks", "comments", "invoices");
+
+  @BeforeEach
+  void createTables() {
+    client.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY);
+        CREATE TABLE tasks (id int PRIMARY KEY, code text UNIQUE,
+          project_id int REFERENCES projects ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TABLE comments (id int PRIMARY KEY, task_id int REFERENCES tasks ON DELETE CASCADE, body text,
+          project_id int REFERENCES projects ON DELETE SET NULL ON UPDATE CASCADE);
+        CREATE TABLE invoices (id int PRIMARY KEY,
+          project_id int REFERENCES projects ON DELETE SET NULL ON UPDATE CASCADE,
+          task_code text REFERENCES tasks (code), amount int);
+        INSERT INTO projects VALUES (1), (2);
+        INSERT INTO tasks VALUES (1, 'a', 1), (2, 'b', 2);
+        INSERT INTO comments VALUES (1, 1, 'first', 1), (2, 2, 'second', 2);
+        INSERT INTO invoices VALUES (1, 1, NULL, 10), (2, 2, 'b', 20)""");
+  }
+
+  @AfterEach
+  void checkIndexes() {
+    simulation.runFor(2_000);
+    assertThat(client.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE invoices SET project_id = 1                                        | 1 1,2 1 b
+          INSERT INTO invoices VALUES (3, 1)                                        | 1 1,2 2 b,3 1
+          UPDATE invoices SET id = 3 WHERE id = 1                                   | 2 2 b,3 1
+          UPDATE invoices SET project_id = NULL; UPDATE invoices SET id = id + 2    | 3 1,4 b
+          UPDATE invoices SET project_id = 1; UPDATE invoices SET project_id = NULL | 1 1,2 1 b
+          UPDATE invoices SET project_id = NULL; UPDATE invoices SET project_id = 2 | 1 2,2 2 b
+          UPDATE invoices SET project_id = 1, task_code = NULL                      | 1 1,2 1
+          UPDATE invoices SET task_code = 'a'; UPDATE invoices SET task_code = NULL | 1 1 a,2 2 a
+          SAVEPOINT s; UPDATE invoices SET project_id = 1; ROLLBACK TO s; UPDATE invoices SET project_id = NULL | 1 1,2 b
+          UPDATE invoices SET amount = 0; SAVEPOINT s; ALTER TABLE invoices ADD x int REFERENCES projects; ROLLBACK TO s | 1 1,2 2 b
+          """)
+  void restoresExactlyTheReferencesToDeletedRows(String writes, String expectedInvoices) {
+    client.query("BEGIN; %s; DELETE FROM projects WHERE id = 1; COMMIT".formatted(writes));
+
+    assertThat(planAndUndo()).allMatch(line -> line.startsWith("restored"));
+    assertThat(readInvoices()).isEqualTo(expectedInvoices);
+  }
+
+  @Test
+  void clearedReferenceIsRestoredOnlyIfTheCascadeHasRemovedItsParent() {
+    client.query("UPDATE invoices SET task_code = 'a' WHERE id = 1");
+    client.query(
+        "BEGIN; UPDATE invoices SET task_code = NULL; DELETE FROM projects WHERE id = 1; COMMIT");
+
+    assertThat(planAndUndo()).allMatch(line -> line.startsWith("restored"));
+    assertThat(readInvoices()).isEqualTo("1 1 a,2 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE comments SET body = 'removed' WHERE id = 1; INSERT INTO comments VALUES (3, 1); DELETE FROM projects WHERE id = 1",
+        "UPDATE comments SET task_id = 1; DELETE FROM projects WHERE id = 1",
+        "UPDATE comments SET id = 7, project_id = NULL WHERE id = 1; DELETE FROM projects WHERE id = 1",
+        "DELETE FROM comments WHERE id = 1; INSERT INTO comments VALUES (1, 1, 'new'); DELETE FROM projects WHERE id = 1",
+        "UPDATE projects SET id = 5 WHERE id = 1; DELETE FROM projects WHERE id = 5",
+        "INSERT INTO projects VALUES (3); UPDATE tasks SET project_id = 3 WHERE id = 1; DELETE FROM projects WHERE id = 3"
+      })
+  void rowsReturnAsTheyWereBeforeTheTransaction(String statements) {
+    List<Object> original = readTables(TABLES);
+    client.query("BEGIN; %s; COMMIT".formatted(statements));
+
+    assertThat(planAndUndo()).allMatch(line -> line.startsWith("restored"));
+    assertThat(readTables(TABLES)).isEqualTo(original);
+    assertThat(undoDelete(findNewestId(), true)).allMatch(line -> line.startsWith("already"));
+  }
+
+  @Test
+  void writesOfRowsThatSurviveTheCascadeStay() {
+    client.query(
+        "BEGIN; UPDATE comments SET body = 'new'; DELETE FROM projects WHERE id = 1; COMMIT");
+    planAndUndo();
+
+    assertThat(client.query("SELECT body FROM comments ORDER BY id"))
+        .containsExactly(List.of("first"), List.of("new"));
+  }
+
+  @Test
+  void referenceToAnInsertedParentIsReported() {
+    client.query(
+        """
+        BEGIN; INSERT INTO projects VALUES (3); UPDATE invoices SET project_id = 3 WHERE id = 2;
+        DELETE FROM projects WHERE id <> 2; COMMIT; INSERT INTO projects VALUES (3)""");
+
+    assertThat(planAndUndo())
+        .contains("skipped 1 reference invoices: the referenced row no longer exists (2)");
+    assertThat(readInvoices()).isEqualTo("1 1,2 b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE invoices DROP CONSTRAINT invoices_project_id_fkey | restored 1 reference invoices
+          ALTER TABLE invoices ALTER amount TYPE text | skipped 1 reference : the table was dropped, truncated or rewritten
+          ALTER TABLE comments ALTER id TYPE text     | skipped 1 row : the table was dropped, truncated or rewritten
+          TRUNCATE comments                           | skipped 1 row : the table was dropped, truncated or rewritten
+          DROP TABLE comments                         | skipped 1 row : the table was dropped, truncated or rewritten
+          """)
+  void laterDdlOfTheBlockHidesNoChange(String ddl, String expectedLine) {
+    client.query("BEGIN; DELETE FROM projects WHERE id = 1; %s; COMMIT".formatted(ddl));
+
+    assertThat(planAndUndo()).contains(expectedLine);
+  }
+
+  private List<String> planAndUndo() {
+    String id = findNewestId();
+    List<String> plan = undoDelete(id, false);
+    assertThat(undoDelete(id, true)).isEqualTo(plan);
+    return plan;
+  }
+
+  private Object readInvoices() {
+    return client
+        .query(
+            "SELECT string_agg(concat_ws(' ', id, project_id, task_code), ',' ORDER BY id) FROM invoices")
+        .getFirst()
+        .getFirst();
+  }
+}

@@ -1,0 +1,153 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.partition.protocol.DeletePage.NulledColumn;
+import io.kindb.partition.protocol.DeletePage.NulledReference;
+import io.kindb.partition.protocol.DeletePage.ParentState;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.transaction.buffer.RowHistory;
+import io.kindb.transaction.constraint.Edges;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the references that a transaction has cleared to the rows of its delete. Any write counts,
+ * since a framework may clear the references itself before it deletes.
+ */
+final class ClearedReferences {
+  /** {@code isCommitted} is whether the row had the reference before the transaction. */
+  record Match(NulledReference reference, boolean isCommitted) {}
+
+  private record Parent(Row row, ParentState state) {}
+
+  private final Schema schema;
+  private final ForeignKeyHistory history;
+  private final Set<Integer> cascadedTableIds;
+  private final Map<Integer, List<Parent>> parentsByTableId = new HashMap<>();
+  private final Map<Integer, List<ForeignKeyHistory.Entry>> keysByTableId = new HashMap<>();
+  private final Map<ForeignKey, Map<byte[], ParentState>> statesByForeignKey = new HashMap<>();
+
+  /** {@code cascadedTableIds} are the tables in which cascades may delete after the commit. */
+  ClearedReferences(Schema schema, ForeignKeyHistory history, Set<Integer> cascadedTableIds) {
+    this.schema = schema;
+    this.history = history;
+    this.cascadedTableIds = cascadedTableIds;
+  }
+
+  /** Adds a version of a row that the transaction deletes. Must precede {@link #listMatches}. */
+  void addParent(int tableId, Row row, boolean isCommitted) {
+    parentsByTableId
+        .computeIfAbsent(tableId, _ -> new ArrayList<>())
+        .add(new Parent(row, isCommitted ? ParentState.DELETED : ParentState.NOT_RETAINED));
+  }
+
+  /** Returns the references that {@code versions} had and their successor {@code row} lacks. */
+  List<Match> listMatches(int tableId, Row row, List<RowHistory.Version> versions) {
+    var matches = new ArrayList<Match>(0);
+    for (ForeignKeyHistory.Entry key :
+        keysByTableId.computeIfAbsent(tableId, _ -> history.listKeys(schema, tableId))) {
+      Match match = findMatch(key, row, versions);
+      if (match != null && matches.stream().noneMatch(earlier -> covers(earlier, match))) {
+        matches.removeIf(earlier -> covers(match, earlier));
+        matches.add(match);
+      }
+    }
+    return matches;
+  }
+
+  /** The committed reference has precedence over one that the transaction has assigned. */
+  private @Nullable Match findMatch(
+      ForeignKeyHistory.Entry key, Row row, List<RowHistory.Version> versions) {
+    List<Integer> columnIds = key.foreignKey().childColumnIds();
+    if (!hasColumns(row, columnIds) || hasReference(row, columnIds)) {
+      return null;
+    }
+    RowHistory.Version cleared =
+        versions.stream()
+            .filter(version -> hasReference(version.row(), columnIds))
+            .findFirst()
+            .orElse(null);
+    if (cleared == null || cleared.statementNumber() > key.lastStatementNumber()) {
+      return null;
+    }
+    RowHistory.Version oldest = versions.getLast();
+    RowHistory.Version version =
+        oldest.isCommitted() && findState(key, oldest.row()) == ParentState.DELETED
+            ? oldest
+            : cleared;
+    ParentState state = findState(key, version.row());
+    boolean hadReference = oldest.isCommitted() && hasReference(oldest.row(), columnIds);
+    // A reference that began and ended in the transaction, like its parent, is no loss.
+    return state == null || (state == ParentState.NOT_RETAINED && !hadReference)
+        ? null
+        : new Match(
+            NulledReference.create(key.child(), key.foreignKey(), version.row(), row, state),
+            version.isCommitted());
+  }
+
+  /** Returns null if the delete cannot remove the parent of {@code child}. */
+  private @Nullable ParentState findState(ForeignKeyHistory.Entry key, Row child) {
+    ForeignKey foreignKey = key.foreignKey();
+    byte[] identity =
+        Edges.encodeParentIdentity(
+            key.parent(),
+            foreignKey.parentColumnIds(),
+            child.values(),
+            foreignKey.childColumnIds());
+    if (identity == null) {
+      return null;
+    }
+    ParentState state =
+        statesByForeignKey.computeIfAbsent(foreignKey, _ -> indexParents(key)).get(identity);
+    return state == null && cascadedTableIds.contains(foreignKey.parentTableId())
+        ? ParentState.UNDECIDED
+        : state;
+  }
+
+  private Map<byte[], ParentState> indexParents(ForeignKeyHistory.Entry key) {
+    List<Integer> columnIds = key.foreignKey().parentColumnIds();
+    Map<byte[], ParentState> statesByIdentity = KeyMap.createLookupMap();
+    for (Parent parent : parentsByTableId.getOrDefault(key.parent().id(), List.of())) {
+      byte[] identity =
+          hasColumns(parent.row, columnIds)
+              ? Edges.encodeParentIdentity(key.parent(), columnIds, parent.row.values(), columnIds)
+              : null;
+      if (identity != null && statesByIdentity.get(identity) != ParentState.DELETED) {
+        statesByIdentity.put(identity, parent.state);
+      }
+    }
+    return statesByIdentity;
+  }
+
+  /** Several foreign keys may have the same columns, which need only one record. */
+  private static boolean covers(Match first, Match second) {
+    var firstParent = requireNonNull(first.reference.parent());
+    var secondParent = requireNonNull(second.reference.parent());
+    return listColumnIds(first).equals(listColumnIds(second))
+        && (firstParent.state() == ParentState.DELETED
+            || (firstParent.tableId() == secondParent.tableId()
+                && firstParent.columnIds().equals(secondParent.columnIds())));
+  }
+
+  private static List<Integer> listColumnIds(Match match) {
+    return match.reference.columns().stream().map(NulledColumn::columnId).sorted().toList();
+  }
+
+  /** A rollback to a savepoint removes the columns that were added after it. */
+  private static boolean hasColumns(Row row, List<Integer> columnIds) {
+    return Collections.max(columnIds) < row.values().length;
+  }
+
+  private static boolean hasReference(Row row, List<Integer> columnIds) {
+    return columnIds.stream().allMatch(columnId -> row.values()[columnId] != null);
+  }
+}
