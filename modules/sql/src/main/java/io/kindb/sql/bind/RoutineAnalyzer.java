@@ -90,7 +90,7 @@ final class RoutineAnalyzer {
     return new RoutineEffects(
         access,
         source.isBelowVolatile ? access : Access.NONE,
-        source.hasSetClause || text.usesSessionState(),
+        source.hasSetClause || text.usesSessionState() || text.isDynamic(),
         text.isDynamic() ? null : tableIds);
   }
 

@@ -353,8 +353,8 @@ public final class Frame extends FrameMemory {
   boolean requiresSingleRows(List<BoundExpression> expressions) {
     Effects effects = Effects.collectEffects(execution.getSlots(), expressions);
     return effects.requiresSingleRows(execution)
-        || ((callsOnDemand || execution.ordersRows()) && !effects.calls().isEmpty())
-        || (execution.ordersSettings() && expressions.stream().anyMatch(Frame::mayUseSettings))
+        || ((callsOnDemand || execution.ordersSessionState()) && !effects.calls().isEmpty())
+        || (execution.ordersSessionState() && expressions.stream().anyMatch(Frame::mayUseSettings))
         || (changesSettingsOnDemand && expressions.stream().anyMatch(Frame::mayChangeSettings));
   }
 

@@ -233,8 +233,8 @@ public final class StatementExecution {
     return invocation.routines() != null && invocation.routines().getUse().ordersRows();
   }
 
-  /** Returns whether a call for one row may change a setting that the next row reads. */
-  boolean ordersSettings() {
+  /** Returns whether a call for one row may use a setting or a sequence that another row uses. */
+  boolean ordersSessionState() {
     return ordersRows()
         && requireNonNull(invocation.routines()).getUse().effects().usesSessionState();
   }
