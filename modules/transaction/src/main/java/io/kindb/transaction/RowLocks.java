@@ -19,6 +19,12 @@ public interface RowLocks {
   Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy);
 
   /**
+   * Declares that the attempt reads more rows after its locks. A wait then first restarts it with a
+   * global snapshot, so that the holder's commit cannot restart it at a later one.
+   */
+  void keepSnapshotAcrossWaits();
+
+  /**
    * Yields for each of {@code rows} whether {@link #lockRows} would now leave it out under SKIP
    * LOCKED. It takes no lock, and one round trip for all rows.
    */

@@ -407,7 +407,6 @@ class WaiterSnapshotTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("a read after the wait restarts the query at a new snapshot")
   void lockingQueryKeepsTheOrderOfItsSnapshot() {
     client.query(
         "CREATE TABLE jobs (id int PRIMARY KEY, state int, rank int); CREATE INDEX ON jobs (state, rank)");

@@ -144,6 +144,9 @@ public record LockRows(
       frame.getRowReads().forbidUncertainScans();
     }
     if (!(input instanceof Sort)) {
+      if (!readsOneRow()) {
+        frame.getRowLocks().keepSnapshotAcrossWaits();
+      }
       return locker.openInput(
           frame, input, mode, rowLimit + (skipsRows ? EXPECTED_SKIPPED_ROW_COUNT : 0));
     }
@@ -167,6 +170,14 @@ public record LockRows(
                 ? RowSource.EMPTY
                 : removeRows(input.open(frame, NO_LIMIT), readKeys);
     return ConcatenatedSource.of(List.of(firstRows, otherRows), Supplier::get);
+  }
+
+  private boolean readsOneRow() {
+    return switch (RowLocker.removeFilter(input)) {
+      case KeyLookup lookup -> !lookup.key().hasMultipleValues();
+      case IndexScan scan -> scan.hasUniquePrefix() && !scan.prefix().hasMultipleValues();
+      default -> false;
+    };
   }
 
   private boolean mayInputHaveSideEffects(Frame frame) {

@@ -143,7 +143,7 @@ public record RowLocker(
         });
   }
 
-  private static Operator removeFilter(Operator input) {
+  static Operator removeFilter(Operator input) {
     return input instanceof Filter filter ? filter.input() : input;
   }
 

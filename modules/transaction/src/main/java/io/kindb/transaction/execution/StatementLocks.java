@@ -33,6 +33,7 @@ final class StatementLocks implements RowLocks {
   private final KeyReader keys;
   private @Nullable RowVersionLocks locks;
   private boolean wasSuspended;
+  private boolean keepsSnapshot;
 
   /** Whether the first read was {@link #getRowToLock} of the target, so no other row selects it. */
   private boolean locksFirstRead;
@@ -51,6 +52,11 @@ final class StatementLocks implements RowLocks {
     return reads.validateReads().then(_ -> lockValidatedRows(rows, policy));
   }
 
+  @Override
+  public void keepSnapshotAcrossWaits() {
+    keepsSnapshot = true;
+  }
+
   private Promise<List<@Nullable Row>> lockValidatedRows(List<RowToLock> rows, WaitPolicy policy) {
     for (RowToLock row : rows) {
       state.checkLockable(row.table());
@@ -67,6 +73,13 @@ final class StatementLocks implements RowLocks {
     TargetSnapshot targetSnapshot = reads.findTargetSnapshot();
     if (targetSnapshot != null) {
       return lockForModification(targetSnapshot, targets, policy);
+    }
+    if (keepsSnapshot
+        && policy == WaitPolicy.WAIT
+        && state.getRepeatableSnapshot() == null
+        && !attempt.isRetryDisabled()
+        && !snapshot.hasNoUncertaintyInterval()) {
+      return getVersionLocks().tryLockRows(targets, this::restartBeforeWait);
     }
     Promise<List<@Nullable Row>> locked =
         requestLocks(
