@@ -182,9 +182,14 @@ class LostWaiterSnapshotTest extends RowLockTestBase {
     var waiter = startBlocked(otherClient, statement);
     thirdClient.query(concurrentWrite);
     simulation.runFor(2_000);
-    // The waiter must learn of the changes after the holder's commit, or its new snapshot lacks that.
+    // The waiter must learn of the changes after the holder's commit, or its new snapshot lacks
+    // that.
     simulation.setCallDelay(
-        request -> request instanceof PartitionRequest.Envelope envelope && envelope.request() instanceof PartitionRequest.AcquireLocks ? 800 : 0);
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.AcquireLocks
+                ? 800
+                : 0);
     simulation.runFor(150);
     thirdClient.query("DROP INDEX old_index");
     thirdClient.query("CREATE INDEX ON jobs (state)");
