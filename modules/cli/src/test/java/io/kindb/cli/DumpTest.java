@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.SqlSession;
+import io.kindb.cli.client.LockSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -316,6 +318,25 @@ class DumpTest {
         CREATE TABLE t (a night);
         INSERT INTO t VALUES ('2020-01-01 01:00')""");
     assertSameAfterRestore("SELECT count(*) FROM t");
+  }
+
+  @Test
+  void omitsTheTablesOfAnImportThatFollows() throws Exception {
+    String dump;
+    try (var session = new SqlSession(cluster.connect(0))) {
+      var lock = new LockSession(session);
+      lock.replaceLock("following", /* allowsReads= */ true);
+      session.execute(
+          """
+          CREATE SCHEMA kindb_import; CREATE TABLE kindb_import.status (id int PRIMARY KEY);
+          CREATE TABLE t (id int PRIMARY KEY)""");
+      try {
+        dump = createDump();
+      } finally {
+        lock.discardAndUnlock();
+      }
+    }
+    assertThat(dump).contains("COPY public.t").doesNotContain("kindb_import");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.cli.backup.ConnectionSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -168,6 +169,41 @@ class RestoreScriptTest {
       new SqlSession(connection).execute("INSERT INTO tasks VALUES (2)");
     }
     assertThat(listTaskIds()).containsExactly(2L, 100L);
+  }
+
+  @Test
+  void interruptedRestoreOfADumpWithOnlyPrimaryKeysCanBeRepeated() throws Exception {
+    cluster.execute("CREATE DATABASE keyed");
+    Path file =
+        Files.writeString(
+            directory.resolve("keyed.sql"),
+            """
+            CREATE TABLE public.a (id int PRIMARY KEY);
+            CREATE TABLE public.b (id int);
+            COPY public.a (id) FROM stdin;
+            1
+            \\.
+            COPY public.b (id) FROM stdin;
+            1
+            1
+            \\.
+            """);
+    ConnectionSource target = () -> SqlConnections.connectToPeer(cluster.getAddress(0), "keyed", "");
+    Consumer<String> interrupter =
+        line -> {
+          if (line.startsWith("COPY public.b")) {
+            throw new IllegalStateException("interrupted");
+          }
+        };
+    assertThatThrownBy(() -> Restore.runScript(target, file, 2, interrupter))
+        .hasMessage("interrupted");
+    try (Connection connection = target.openConnection()) {
+      TestQueries.assertSqlState(connection, "TABLE a", "55000");
+
+      Restore.runScript(target, file, 2, _ -> {});
+
+      assertThat(TestQueries.queryLines(connection, "TABLE a UNION ALL TABLE b")).hasSize(3);
+    }
   }
 
   /** Release 0.4.0 locked a database with such definitions, for a restore or an import. */

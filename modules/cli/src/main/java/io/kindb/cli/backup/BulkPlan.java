@@ -58,7 +58,7 @@ final class BulkPlan {
    * Returns whether the script has the form of a generated dump, whose statements can be reordered.
    */
   boolean isApplicable() {
-    return !earlyDefinitions.isEmpty() && !hasOtherStatement;
+    return hasRows && !hasOtherStatement;
   }
 
   boolean isEarlyDefinition(String sql) {

@@ -94,6 +94,10 @@ public final class Dump {
     for (String name : snapshot.queryStrings(OTHER_DATABASES_QUERY)) {
       progress.printStep("The database %s is not in this dump: pass --database to dump it.", name);
     }
+    if (snapshot.hasImport()) {
+      progress.printStep(
+          "The import is unfinished: the sequences lack their values, and a large transaction may be partial.");
+    }
     output.write(DumpFormat.HEADER + "\n");
     writeStatements(output, SESSION_SETTINGS);
     writeStatements(output, schema.listStatementsBeforeRows());

@@ -1,5 +1,7 @@
 package io.kindb.cli.backup;
 
+import io.kindb.cli.client.SqlSession;
+import io.kindb.catalog.DatabaseLock;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -24,12 +26,14 @@ final class DumpSnapshotReader {
   }
 
   private final Connection connection;
+  private final boolean hasImport;
 
   /** Ends any transaction that is open on {@code connection}. */
   DumpSnapshotReader(Connection connection) throws SQLException {
     this.connection = connection;
     try (Statement statement = connection.createStatement()) {
       statement.execute("ROLLBACK");
+      hasImport = isControlSchemaLocked(statement);
       statement.execute("SET client_stall_timeout = 0");
       statement.execute("SET TimeZone = 'UTC'");
       // PostgreSQL cannot read the minimum interval in the default style.
@@ -42,6 +46,26 @@ final class DumpSnapshotReader {
       // The first query takes and pins the snapshot.
       statement.execute("SELECT 1");
     }
+  }
+
+  /** Only an unfinished import closes a schema to a role that can read all tables. */
+  private static boolean isControlSchemaLocked(Statement statement) throws SQLException {
+    try {
+      statement.execute("SELECT FROM %s.status LIMIT 0".formatted(DatabaseLock.CONTROL_SCHEMA));
+      return false;
+    } catch (SQLException exception) {
+      if (SqlSession.isUndefinedTable(exception)) {
+        return false;
+      } else if (!"42501".equals(exception.getSQLState())) {
+        throw exception;
+      }
+      return true;
+    }
+  }
+
+  /** Returns whether {@link DatabaseLock#CONTROL_SCHEMA} is an import's, and no part of a dump. */
+  boolean hasImport() {
+    return hasImport;
   }
 
   /** Runs a query whose result fits in memory. */

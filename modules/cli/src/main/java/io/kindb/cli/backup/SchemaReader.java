@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import io.kindb.catalog.DatabaseLock;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Table;
@@ -144,6 +145,9 @@ final class SchemaReader {
                     row.getString(2),
                     columnsByOid.getOrDefault(row.getLong(1), List.of())))
         .stream()
+        .filter(
+            table ->
+                !snapshot.hasImport() || !table.name().startsWith(DatabaseLock.CONTROL_SCHEMA + "."))
         .sorted(Comparator.comparing(DumpTable::name))
         .forEach(table -> tablesByOid.put(table.oid(), table));
     viewCreations = ViewDefinitions.formatCreations(snapshot, columnsByOid);
@@ -253,6 +257,9 @@ final class SchemaReader {
   private List<String> formatSchemas() throws SQLException {
     var names = new TreeSet<>(snapshot.queryStrings(SCHEMAS_QUERY));
     var statements = new ArrayList<String>();
+    if (snapshot.hasImport()) {
+      names.remove(DatabaseLock.CONTROL_SCHEMA);
+    }
     if (!names.remove("public")) {
       statements.add("DROP SCHEMA IF EXISTS public");
     }

@@ -14,7 +14,7 @@ public final class CopyEncoder {
 
   private final CopyFormat format;
   private final byte[] nullBytes;
-  private final ByteWriter line = new ByteWriter();
+  private ByteWriter line = new ByteWriter();
 
   public CopyEncoder(CopyFormat format) {
     this.format = format;
@@ -32,7 +32,7 @@ public final class CopyEncoder {
   }
 
   private ByteWriter encodeLine(@Nullable String[] fields, BitSet forceQuote) {
-    line.truncate(0);
+    startLine(fields);
     for (int index = 0; index < fields.length; index++) {
       if (index > 0) {
         line.writeByte(format.delimiter());
@@ -49,6 +49,18 @@ public final class CopyEncoder {
     }
     line.writeByte('\n');
     return line;
+  }
+
+  /** Doubling the buffer of a long line would need three times its size in contiguous memory. */
+  private void startLine(@Nullable String[] fields) {
+    long characterCount = fields.length;
+    for (String text : fields) {
+      characterCount += text == null ? nullBytes.length : text.length();
+    }
+    if (characterCount > line.getBuffer().length) {
+      line = new ByteWriter(Math.toIntExact(characterCount + characterCount / 16));
+    }
+    line.truncate(0);
   }
 
   private void writeTextField(String text) {

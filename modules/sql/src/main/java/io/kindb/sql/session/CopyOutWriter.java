@@ -37,12 +37,17 @@ final class CopyOutWriter {
       sendLine(binaryEncoder.encodeRow(row));
       return;
     }
+    sendLine(encodeTextRow(row));
+  }
+
+  /** The fields are garbage before the line is copied for sending. */
+  private ByteWriter encodeTextRow(@Nullable Object[] row) {
     @Nullable String[] fields = new String[codecs.size()];
     for (int index = 0; index < fields.length; index++) {
       fields[index] =
           row[index] == null ? null : codecs.get(index).formatText(row[index], state.getTimeZone());
     }
-    sendLine(encoder.encodeRow(fields));
+    return encoder.encodeRow(fields);
   }
 
   void endCopy() {

@@ -1,0 +1,116 @@
+package io.kindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the backup and the cluster that scripts/create-backup-fixture wrote with release 0.4.0. */
+@Timeout(300)
+class ReleasedBackupTest {
+  private static final String COUNT_QUERY =
+      "SELECT count(*) FROM tasks UNION ALL SELECT count(task_id) FROM notes ORDER BY 1";
+
+  @TempDir Path directory;
+  @TempDir Path restoredDirectory;
+  private TestCluster source;
+  private TestCluster restored;
+  private String url;
+
+  @BeforeEach
+  void extractFixture() throws Exception {
+    source = new TestCluster(directory);
+    restored = new TestCluster(restoredDirectory);
+    url = "file://" + directory.resolve("archive");
+    Programs.runProgram(
+        List.of(
+            "tar",
+            "-xzf",
+            "src/test/resources/released/format-5-backup.tar.gz",
+            "-C",
+            directory.toString()));
+  }
+
+  @AfterEach
+  void stopClusters() {
+    source.stop();
+    restored.stop();
+  }
+
+  @Test
+  void restoresTheTimeBeforeADelete() throws Exception {
+    assertSuccess("backup", "verify", "--from", url);
+
+    restored.restore(1, "--from", url, "--time", readFile("time-before-delete"));
+
+    assertThat(countRows(restored)).containsExactly(10L, 100L);
+    restored.assertClean();
+  }
+
+  /** The undo reads the archive once the fixture's retained rows have expired. */
+  @Test
+  void upgradedClusterUndoesTheDeleteAndContinuesTheBackup() throws Exception {
+    startSource();
+    Object host = source.getAddress(0);
+    TestCluster.waitUntil(
+        () -> assertSuccess("status", "--host", host).contains("Its retention is 90d"));
+    assertThat(countRows(source)).containsExactly(5L, 50L);
+    assertThat(source.queryNumbers(0, "SELECT row_count FROM kindb.archived_deletes"))
+        .containsExactly(51L);
+
+    assertSuccess("undo", "--host", host, "--delete", readFile("delete-id"), "--apply");
+    String status = assertSuccess("backup", "stop", "--host", host);
+
+    assertThat(status).containsOnlyOnce("Restorable from");
+    restored.restore(1, "--from", url);
+    assertThat(countRows(restored)).containsExactly(10L, 100L);
+    assertSuccess("backup", "verify", "--from", url);
+  }
+
+  /** The backup's URL is relative to the node's working directory. */
+  private void startSource() throws Exception {
+    Files.createFile(directory.resolve("node0/assume-complete"));
+    var mapper = new ObjectMapper();
+    var definitionFile = directory.resolve("cluster.json").toFile();
+    mapper.writeValue(
+        definitionFile,
+        ((ObjectNode) mapper.readTree(definitionFile))
+            .put("base_port", source.getAddress(0).port()));
+    Programs.runProgram(
+        List.of(
+            "env",
+            "--chdir=" + directory,
+            System.getProperty("java.home") + "/bin/java",
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "cluster",
+            "start",
+            "--dir",
+            directory.toString()));
+  }
+
+  private String readFile(String name) throws Exception {
+    return Files.readString(directory.resolve(name)).strip();
+  }
+
+  private static List<Long> countRows(TestCluster cluster) throws SQLException {
+    return cluster.queryNumbers(0, COUNT_QUERY);
+  }
+
+  private static String assertSuccess(Object... arguments) {
+    TestCluster.Result result = TestCluster.runCommand(arguments);
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    return result.output();
+  }
+}
