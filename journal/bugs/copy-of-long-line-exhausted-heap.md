@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A test found it. The node exited with an OutOfMemoryError in `DumpTest`, in each of four runs, after new cases had changed what preceded that row.
+A test found it. The node exited with an OutOfMemoryError in `DumpTest`, in each of four runs. It had passed on an earlier commit, and what took the margin was not traced.
 
 ## Cause
 

@@ -1,12 +1,12 @@
 package io.kindb.cli;
 
-import io.kindb.cli.client.SqlSession;
-import io.kindb.cli.client.LockSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.cli.backup.Restore;
+import io.kindb.cli.client.LockSession;
+import io.kindb.cli.client.SqlSession;
 import io.kindb.testing.ExpectedFailure;
 import java.io.StringReader;
 import java.io.StringWriter;

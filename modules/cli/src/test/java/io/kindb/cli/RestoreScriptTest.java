@@ -1,10 +1,10 @@
 package io.kindb.cli;
 
-import io.kindb.cli.backup.ConnectionSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.cli.backup.ConnectionSource;
 import io.kindb.cli.backup.Restore;
 import io.kindb.cli.client.LockSession;
 import io.kindb.cli.client.SqlConnections;
@@ -188,7 +188,8 @@ class RestoreScriptTest {
             1
             \\.
             """);
-    ConnectionSource target = () -> SqlConnections.connectToPeer(cluster.getAddress(0), "keyed", "");
+    ConnectionSource target =
+        () -> SqlConnections.connectToPeer(cluster.getAddress(0), "keyed", "");
     Consumer<String> interrupter =
         line -> {
           if (line.startsWith("COPY public.b")) {

@@ -1,7 +1,7 @@
 package io.kindb.cli.backup;
 
-import io.kindb.cli.client.SqlSession;
 import io.kindb.catalog.DatabaseLock;
+import io.kindb.cli.client.SqlSession;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;

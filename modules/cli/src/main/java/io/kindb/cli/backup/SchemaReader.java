@@ -1,8 +1,8 @@
 package io.kindb.cli.backup;
 
-import io.kindb.catalog.DatabaseLock;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.ddl.RegclassConstants;
@@ -147,7 +147,8 @@ final class SchemaReader {
         .stream()
         .filter(
             table ->
-                !snapshot.hasImport() || !table.name().startsWith(DatabaseLock.CONTROL_SCHEMA + "."))
+                !snapshot.hasImport()
+                    || !table.name().startsWith(DatabaseLock.CONTROL_SCHEMA + "."))
         .sorted(Comparator.comparing(DumpTable::name))
         .forEach(table -> tablesByOid.put(table.oid(), table));
     viewCreations = ViewDefinitions.formatCreations(snapshot, columnsByOid);
