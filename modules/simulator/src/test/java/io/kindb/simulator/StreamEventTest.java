@@ -1,5 +1,8 @@
 package io.kindb.simulator;
 
+import java.util.Objects;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,16 +75,29 @@ class StreamEventTest extends SlotTestBase {
     connection.query("INSERT INTO seats SELECT i, i, i FROM generate_series(0, 11) i");
     connection.query("UPDATE seats SET id = 11 - id, name = (id + 1) % 12, rank = (rank * 5) % 12");
 
-    var rows = new ArrayList<List<Object>>();
-    for (DecodedTransaction.Change change : readAllChanges()) {
-      if (change.oldValue() != null) {
-        assertThat(rows.remove(Arrays.asList(change.decodeOldRow().values()))).isTrue();
-      }
-      rows.add(Arrays.asList(change.decodeNewRow().values()));
-      IntStream.range(0, 3)
-          .forEach(column -> assertThat(rows).map(row -> row.get(column)).doesNotHaveDuplicates());
+    assertSeatsNeverRepeatAKey();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEFORE", "AFTER"})
+  void statementWithATriggerNeverRepeatsAKey(String timing) {
+    connection.query(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY, name text UNIQUE, rank int UNIQUE);
+        CREATE TABLE counts (total bigint); ALTER PUBLICATION feed ADD TABLE seats;
+        CREATE FUNCTION count_seats() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO counts SELECT count(*) FROM seats; RETURN NEW; END';
+        CREATE TRIGGER counter %s UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION count_seats()"""
+            .formatted(timing));
+    connection.query("INSERT INTO seats SELECT i, i, i FROM generate_series(0, 11) i");
+    for (String assignment : List.of("rank = rank + 1", "name = 11 - id", "id = id + 1")) {
+      SqlException error = connection.awaitResult("UPDATE seats SET " + assignment).error();
+      // The trigger's query ends the write of each row, so its keys are checked at once.
+      assertThat(error == null ? null : error.getSqlState())
+          .isEqualTo(timing.equals("BEFORE") ? SqlState.UNIQUE_VIOLATION : null);
     }
-    assertThat(rows).containsExactlyInAnyOrderElementsOf(connection.query("TABLE seats"));
+
+    assertSeatsNeverRepeatAKey();
   }
 
   @Test
@@ -185,6 +201,19 @@ class StreamEventTest extends SlotTestBase {
     connection.query("CREATE PUBLICATION feed FOR TABLE cards");
 
     assertThatThrownBy(this::readEvents).hasMessageContaining("\"feed\" does not exist");
+  }
+
+  private void assertSeatsNeverRepeatAKey() {
+    var rows = new ArrayList<List<Object>>();
+    for (DecodedTransaction.Change change : readAllChanges()) {
+      if (change.oldValue() != null) {
+        assertThat(rows.remove(Arrays.asList(change.decodeOldRow().values()))).isTrue();
+      }
+      rows.add(Arrays.asList(change.decodeNewRow().values()));
+      IntStream.range(0, 3)
+          .forEach(column -> assertThat(rows).map(row -> row.get(column)).filteredOn(Objects::nonNull).doesNotHaveDuplicates());
+    }
+    assertThat(rows).containsExactlyInAnyOrderElementsOf(connection.query("TABLE seats"));
   }
 
   private String executeForSqlState(String sql) {

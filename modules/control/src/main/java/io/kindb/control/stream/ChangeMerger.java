@@ -29,6 +29,7 @@ final class ChangeMerger {
   private static final int MIN_PAGE_BYTES = 1 << 10;
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int ROW_OVERHEAD_BYTES = 160;
+  private static final int EVENT_OVERHEAD_BYTES = 48;
   private static final int READ_CONCURRENCY = 64;
   private static final int MAX_RESULT_COUNT = 512;
   private static final long MIN_POLL_INTERVAL_MILLIS = 100;
@@ -262,6 +263,7 @@ final class ChangeMerger {
 
   private static long estimateBytes(CommittedChange change) {
     return change.computeSizeBytes()
-        + (long) ROW_OVERHEAD_BYTES * (change.rows().size() + change.events().size());
+        + (long) ROW_OVERHEAD_BYTES * change.rows().size()
+        + (long) EVENT_OVERHEAD_BYTES * change.events().size();
   }
 }
