@@ -161,6 +161,34 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
+  void delayedDeletePrecedesTheReuseOfItsKeyWithoutAForeignKey() {
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY); INSERT INTO labels VALUES (4);
+        ALTER TABLE projects ADD label_id int REFERENCES labels; UPDATE projects SET label_id = 4""");
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("DELETE FROM labels");
+    connection.query("ALTER TABLE projects DROP CONSTRAINT projects_label_id_fkey");
+    connection.query("INSERT INTO labels VALUES (4)");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .filteredOn(line -> line.contains("labels"))
+        .containsExactly("INSERT labels 4", "DELETE labels 4", "INSERT labels 4");
+  }
+
+  @Test
+  void parentThatHandsOverItsNameOutlastsItsChildren() {
+    connection.query(
+        """
+        UPDATE users SET email = 'former'; INSERT INTO users VALUES (5, 'a');
+        UPDATE projects SET owner_id = 5; DELETE FROM users WHERE id = 1""");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly("UPDATE users 1", "INSERT users 5", "UPDATE projects 1", "DELETE users 1");
+  }
+
+  @Test
   void replacedKeyOutlastsTheReferenceThatItsCascadeExempts() {
     connection.query(
         """
