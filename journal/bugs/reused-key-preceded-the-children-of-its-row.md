@@ -21,7 +21,9 @@ The stream waits for the cascade, and sends the transactions from the write to t
 Joining was rejected before, because a subscriber's table copy can end inside the joined transaction. But the log has the writes of the slots' own row, so the stream knows when a slot is being created, and then does not join.
 At first I ended the wait with the cascade's tombstones. They are removed in any order, so the wait also lasts while a delayed row references a released one.
 
-**Open.** The old order remains above 32 MiB of waiting transactions or 48 MiB of delayed rows, across DDL on their tables, and during a slot's creation. The first two need delayed rows on disk.
+Above 48 MiB of delayed rows, the stream sent the oldest, which is the cascade's root. It now sends the oldest without delayed children, which normally have none left at all (`rootOutlastsMoreDelayedRowsThanFitInMemory`).
+
+**Open.** The old order remains above 32 MiB of waiting transactions, across DDL on their tables, and during a slot's creation. Above 48 MiB of delayed rows the order is likely, but not certain. Both limits need rows on disk.
 
 ## Test
 

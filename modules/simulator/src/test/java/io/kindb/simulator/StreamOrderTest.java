@@ -331,6 +331,21 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
+  void rootOutlastsMoreDelayedRowsThanFitInMemory() {
+    connection.query(
+        "ALTER TABLE tasks ADD body text; CREATE TABLE holds (task_id int REFERENCES tasks)");
+    for (int id = 10; id < 230; id++) {
+      connection.query("INSERT INTO tasks VALUES (%d, 1, repeat('x', 250000))".formatted(id));
+    }
+    connection.query("DELETE FROM projects");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .hasSize(443)
+        .containsSubsequence("DELETE comments 3", "DELETE tasks 2")
+        .endsWith("DELETE projects 1");
+  }
+
+  @Test
   void cycleIsDeletedInOneTransaction() {
     connection.query("ALTER TABLE projects ADD lead_id int REFERENCES comments ON DELETE CASCADE");
     connection.query("UPDATE projects SET lead_id = 3");

@@ -264,7 +264,7 @@ final class ChangeDecoder {
         deletes.acceptUpdate(change);
       }
     }
-    for (Change delete : deletes.takeReleasedDeletes()) {
+    for (Change delete : deletes.takeReleasedDeletes(transaction.changes().getFirst().followsUpgrade())) {
       released.add(
           delete.lsn() < transaction.beginLsn()
               ? delete

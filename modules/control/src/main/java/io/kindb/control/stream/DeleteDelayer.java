@@ -1,5 +1,6 @@
 package io.kindb.control.stream;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
@@ -194,9 +195,18 @@ final class DeleteDelayer {
             .toList());
   }
 
-  /** Ends a transaction, and returns the published deletes that it sends, from the oldest. */
-  List<Change> takeReleasedDeletes() {
+  /**
+   * Ends a transaction, and returns the published deletes that it sends, from the oldest. Above the
+   * memory limit, it releases the oldest rows, which with {@code prefersLeaves} have no delayed
+   * child.
+   */
+  List<Change> takeReleasedDeletes(boolean prefersLeaves) {
     releaseCandidates();
+    if (prefersLeaves && getHeapBytes() > MAX_HEAP_BYTES) {
+      releaseOldest(node -> !node.delete.hasTombstone() && !iterateChildren(node).hasNext());
+      releaseOldest(node -> !iterateChildren(node).hasNext());
+      releaseOldest(_ -> true);
+    }
     while (getHeapBytes() > MAX_HEAP_BYTES) {
       releaseNode(nodes.iterator().next());
       releaseCandidates();
@@ -240,6 +250,22 @@ final class DeleteDelayer {
   void forgetOrphans() {
     if (!earlyReleases.cascadeIds.isEmpty()) {
       earlyReleases = new EarlyReleases();
+    }
+  }
+
+  /** Frees a share of the limit, so that each pass over all rows releases many. */
+  private void releaseOldest(Predicate<Node> condition) {
+    if (getHeapBytes() <= MAX_HEAP_BYTES - MAX_HEAP_BYTES / 16) {
+      return;
+    }
+    for (Node node : List.copyOf(nodes)) {
+      if (getHeapBytes() <= MAX_HEAP_BYTES - MAX_HEAP_BYTES / 8) {
+        return;
+      }
+      if (!node.isReleased && condition.test(node)) {
+        releaseNode(node);
+        releaseCandidates();
+      }
     }
   }
 

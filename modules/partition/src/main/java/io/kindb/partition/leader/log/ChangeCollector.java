@@ -1,5 +1,7 @@
 package io.kindb.partition.leader.log;
 
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ClusterFeature;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.RowCodec;
@@ -34,6 +36,9 @@ final class ChangeCollector {
   private long sizeBytes;
   private boolean hasMore;
 
+  /** Describes the current entry. */
+  private boolean followsUpgrade;
+
   /** The log must have every change up to {@code resolvedTimestamp}. */
   ChangeCollector(
       ClusterVersion version, long afterTimestamp, long resolvedTimestamp, int maxBytes) {
@@ -48,6 +53,8 @@ final class ChangeCollector {
     if (endTimestamp == afterTimestamp || entry.oldestVoteTimestamp() > endTimestamp) {
       return false;
     }
+    followsUpgrade =
+        ClusterFeature.ROW_EVENTS.isActiveIn(new ByteReader(entry.command()).readFormatVersion());
     PartitionFormat.decodeEffects(
         version, entry.command(), effect -> addEffect(entry.timestamp(), effect));
     // Every change up to this timestamp has its rows in this entry or an earlier one.
@@ -138,7 +145,7 @@ final class ChangeCollector {
               cascadeId,
               rows,
               List.of(),
-              details.events()));
+              details.events(), followsUpgrade));
     }
   }
 }
