@@ -10,9 +10,10 @@ A stream knows only the catalogs before and after a block.
 
 ## Fix
 
-An event carries the table's name and publications if later DDL has changed them, and such DDL first expands the block's cascades. The rows of a dropped or truncated table are not in the commit, so that DDL gets 0A000, unless the block created the table or the TRUNCATE is published.
-Refusing every such block was simpler, but would have refused a script that fills tables and then publishes them. Columns are still those of the commit.
+An event carries the table's name and publications if later DDL has changed them, and such DDL first expands the block's cascades. The commit writes no row of a dropped or truncated table, so its events have its definition and the old rows too. A TRUNCATE has no event, so a later drop or change of publication in its block gets 0A000.
+
+At first I refused every drop of a written table. The simulator's own migration, which empties a table and drops it, showed that this is ordinary. Columns are still those of the commit.
 
 ## Test
 
-`StreamEventTest.writesOfABlockHaveThePublicationAndTheNameOfTheirStatement` and `blockThatWouldDiscardAPublishedChangeIsRefused`.
+`StreamEventTest.writesOfABlockHaveThePublicationAndTheNameOfTheirStatement`, `writesPrecedeTheDropOfTheirTable` and `blockThatWouldDiscardAPublishedChangeIsRefused`.

@@ -1,7 +1,5 @@
 package io.kindb.kvclient;
 
-import static io.kindb.runtime.Invariants.checkLocalInvariant;
-
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.DeleteIntent;
@@ -104,11 +102,7 @@ public final class CommitRequest {
 
   /** Gives {@code event} to the partition of {@code rowKey}. Must follow all writes. */
   public void addEvent(byte[] rowKey, RowEvent event) {
-    int partitionId = Keys.getPartitionId(rowKey);
-    checkLocalInvariant(
-        participants.containsKey(partitionId),
-        "partitionId=%d has an event, but is no participant",
-        partitionId);
+    int partitionId = getParticipant(rowKey).partitionId();
     if (eventsByPartitionId.isEmpty()) {
       eventsByPartitionId = new Int2ObjectOpenHashMap<>(2);
     }

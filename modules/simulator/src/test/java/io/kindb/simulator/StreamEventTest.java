@@ -1,16 +1,16 @@
 package io.kindb.simulator;
 
-import java.util.Objects;
-import io.kindb.catalog.SqlState;
-import io.kindb.catalog.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.SlotReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,16 +159,64 @@ class StreamEventTest extends SlotTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "DELETE FROM cards; DROP TABLE cards",
-        "DELETE FROM lists; DROP TABLE cards",
-        "DELETE FROM cards; ALTER PUBLICATION feed DROP TABLE cards; DROP TABLE cards",
+        "DELETE FROM cards; ALTER PUBLICATION feed DROP TABLE cards; ALTER TABLE cards ALTER id TYPE bigint USING id + 1",
         "TRUNCATE cards; DROP TABLE cards",
-        "TRUNCATE cards; ALTER PUBLICATION feed DROP TABLE cards",
-        "ALTER PUBLICATION feed SET (publish = 'insert'); INSERT INTO cards VALUES (4); TRUNCATE cards"
+        "TRUNCATE cards; ALTER PUBLICATION feed DROP TABLE cards"
       })
   void blockThatWouldDiscardAPublishedChangeIsRefused(String sql) {
     assertThat(executeForSqlState(sql)).isEqualTo("0A000");
     assertThat(connection.query("SELECT id FROM cards")).containsExactly(List.of(3L));
+  }
+
+  @Test
+  void writesPrecedeTheDropOfTheirTable() {
+    connection.query(
+        """
+        BEGIN; INSERT INTO cards VALUES (4, 2); UPDATE cards SET id = id + 1; DELETE FROM lists WHERE id = 1;
+        DROP TABLE cards; CREATE TABLE cards (id int PRIMARY KEY); ALTER PUBLICATION feed ADD TABLE cards;
+        INSERT INTO cards VALUES (9); COMMIT""");
+
+    assertThat(readEvents())
+        .containsExactly(
+            "cards - [4, 2]",
+            "cards [4, 2] [5, 2]",
+            "cards [3, 1] [4, 1]",
+            "cards [4, 1] -",
+            "lists [1, 1] -",
+            "cards - [9]");
+  }
+
+  @Test
+  void droppedTableHasItsLastColumns() {
+    connection.query(
+        "ALTER TABLE cards ADD body text; UPDATE cards SET body = 'a'; DROP TABLE cards");
+
+    assertThat(readEvents()).containsExactly("cards [3, 1, null] [3, 1, a]");
+  }
+
+  @Test
+  void onlyAPublishedTruncateSupersedesTheWritesBeforeIt() {
+    connection.query("INSERT INTO cards VALUES (4); TRUNCATE cards; INSERT INTO cards VALUES (5)");
+    connection.query("ALTER PUBLICATION feed SET (publish = 'insert')");
+    connection.query("INSERT INTO cards VALUES (6); TRUNCATE cards; INSERT INTO cards VALUES (7)");
+
+    assertThat(readEvents())
+        .containsExactly("cards - [5, null]", "cards - [6, null]", "cards - [7, null]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void archiveSeesTwoCascadesInTheOrderOfTheirStatements(boolean nullsFirst) {
+    connection.query(
+        """
+        ALTER TABLE cards ADD next_list_id int REFERENCES lists ON DELETE SET NULL;
+        ALTER PUBLICATION feed SET (publish = 'update')""");
+    connection.query("INSERT INTO cards SELECT i, 1, 2 FROM generate_series(10, 49) i");
+    connection.query(
+        "DELETE FROM lists WHERE id = %d; DELETE FROM lists WHERE id = %d"
+            .formatted(nullsFirst ? 2 : 1, nullsFirst ? 1 : 2));
+
+    assertThat(readEvents()).hasSize(nullsFirst ? 40 : 0);
   }
 
   @Test
@@ -211,7 +259,12 @@ class StreamEventTest extends SlotTestBase {
       }
       rows.add(Arrays.asList(change.decodeNewRow().values()));
       IntStream.range(0, 3)
-          .forEach(column -> assertThat(rows).map(row -> row.get(column)).filteredOn(Objects::nonNull).doesNotHaveDuplicates());
+          .forEach(
+              column ->
+                  assertThat(rows)
+                      .map(row -> row.get(column))
+                      .filteredOn(Objects::nonNull)
+                      .doesNotHaveDuplicates());
     }
     assertThat(rows).containsExactlyInAnyOrderElementsOf(connection.query("TABLE seats"));
   }

@@ -332,6 +332,10 @@ class StreamOrderTest extends SlotTestBase {
 
   @Test
   void rootOutlastsMoreDelayedRowsThanFitInMemory() {
+    cluster.killNode(1);
+    cluster.getMachine(1).setMemoryBudgetBytes(256 << 20);
+    cluster.startNode(1);
+    cluster.waitUntilReady();
     connection.query(
         "ALTER TABLE tasks ADD body text; CREATE TABLE holds (task_id int REFERENCES tasks)");
     for (int id = 10; id < 230; id++) {

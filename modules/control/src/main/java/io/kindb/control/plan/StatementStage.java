@@ -9,9 +9,7 @@ import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Publication;
 import io.kindb.catalog.Sequence;
-import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
@@ -155,7 +153,8 @@ public final class StatementStage {
     var works = new ArrayList<>(change.works());
     works.forEach(this::classifyCopy);
     new StreamedChanges(previous, change.view())
-        .checkStatement(id -> writtenTableIds.contains(id) && !copyIdsBySourceId.containsKey(id));
+        .checkStatement(
+            copyIdsBySourceId.keySet().stream().filter(bufferedTableIds::contains).toList());
     shareAdditions(renamer);
     delta.foreignKeys().stream()
         .filter(this::needsValidation)
@@ -217,14 +216,6 @@ public final class StatementStage {
     }
     copyIdsBySourceId.put(copy.sourceTableId(), copy.targetTableId());
     if (writtenTableIds.contains(copy.sourceTableId())) {
-      Table table = requireNonNull(viewTables.get(copy.targetTableId()));
-      // The commit would hold every row as an insert, and none of the block's own changes.
-      if (hasStoredRows(copy.sourceTableId()) && Publication.isPublished(change.view(), table)) {
-        throw SqlException.createUnsupported(
-                "rewriting the published table \"%s\" in a transaction that has written it"
-                    .formatted(table.name()))
-            .withField(SqlException.Field.HINT, "Commit the writes first.");
-      }
       writtenTableIds.add(copy.targetTableId());
     } else if (hasStoredRows(copy.sourceTableId())) {
       copiedTableIds.add(copy.targetTableId());

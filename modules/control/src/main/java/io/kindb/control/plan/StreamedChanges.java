@@ -4,13 +4,11 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Publication;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -49,9 +47,9 @@ final class StreamedChanges {
    * Throws SQLSTATE 0A000 if the commit could not show a published write or TRUNCATE. No subscriber
    * has a table that the block has created.
    *
-   * @param isWritten accepts the ids of the tables with buffered rows that no rewrite copies
+   * @param rewrittenTableIds the tables with buffered rows that a rewrite copies
    */
-  void checkStatement(IntPredicate isWritten) {
+  void checkStatement(List<Integer> rewrittenTableIds) {
     if (listPublications(previousView).isEmpty() && listPublications(base).isEmpty()) {
       return;
     }
@@ -70,21 +68,14 @@ final class StreamedChanges {
             "dropping the published table \"%s\", or changing its publications, in a transaction that has truncated it"
                 .formatted(table.name()));
       }
-      if (isWritten.test(table.id()) && (successor == null || successor.id() != table.id())) {
-        checkDiscardedWrites(table, baseTable, successor == null);
+      // The commit would hold every row as an insert.
+      if (rewrittenTableIds.contains(table.id())
+          && (Publication.isPublished(previousView, table)
+              || Publication.isPublished(base, baseTable))) {
+        throw createError(
+            "rewriting the published table \"%s\" in a transaction that has written it"
+                .formatted(table.name()));
       }
-    }
-  }
-
-  /** A TRUNCATE that is sent supersedes the table's earlier writes. */
-  private void checkDiscardedWrites(Table table, Table baseTable, boolean isDropped) {
-    var publications = new ArrayList<>(listPublications(previousView, table));
-    publications.addAll(listPublications(base, baseTable));
-    List<Integer> truncatingIds = isDropped ? List.of() : listTruncatingIds(previousView, table);
-    if (!publications.stream().map(Publication::id).allMatch(truncatingIds::contains)) {
-      throw createError(
-          "%s the published table \"%s\" in a transaction that has written it"
-              .formatted(isDropped ? "dropping" : "truncating", table.name()));
     }
   }
 

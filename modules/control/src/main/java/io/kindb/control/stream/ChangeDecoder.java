@@ -1,6 +1,7 @@
 package io.kindb.control.stream;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Keys;
@@ -20,7 +21,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,14 +113,8 @@ final class ChangeDecoder {
               PublicationFilter sharedFilter = requireNonNull(filter);
               return isMigration && shared.getCatalog().transitional()
                   ? advanceSchema(shared.getVersion() + 1)
-                      .then(
-                          view ->
-                              decodeRows(
-                                  transaction,
-                                  view,
-                                  sharedFilter,
-                                  listTruncatedTables(shared, view)))
-                  : decodeRows(transaction, shared, sharedFilter, List.of());
+                      .then(view -> decodeMigration(transaction, shared, view, sharedFilter))
+                  : decodeRows(transaction, id -> findTable(shared, id), sharedFilter, List.of());
             });
   }
 
@@ -166,14 +163,53 @@ final class ChangeDecoder {
         .toList();
   }
 
+  /** A TRUNCATE that is sent supersedes the events of the table that it has discarded. */
+  private Promise<DecodedTransaction> decodeMigration(
+      LoggedTransaction transaction, Schema shared, Schema view, PublicationFilter sharedFilter) {
+    List<TableSchema> truncatedTables = listTruncatedTables(shared, view);
+    Set<Integer> truncatedOids =
+        truncatedTables.stream().map(table -> table.getTable().getOid()).collect(toSet());
+    var discardedTablesById = new HashMap<Integer, @Nullable TableSchema>();
+    transaction.changes().stream()
+        .flatMap(logged -> logged.events().stream())
+        .flatMap(event -> Stream.ofNullable(event.discardedTable()))
+        .forEach(
+            table ->
+                discardedTablesById.put(
+                    table.id(),
+                    truncatedOids.contains(table.getOid()) ? null : compileTable(shared, table)));
+    return decodeRows(
+        transaction,
+        id ->
+            discardedTablesById.containsKey(id) ? discardedTablesById.get(id) : findTable(view, id),
+        sharedFilter,
+        truncatedTables);
+  }
+
+  /** Only the definition in {@code shared} has foreign keys, which order the table's changes. */
+  private @Nullable TableSchema compileTable(Schema shared, Table table) {
+    TableSchema sharedTable = findTable(shared, table.id());
+    if (sharedTable != null && sharedTable.getTable().columns().equals(table.columns())) {
+      return sharedTable;
+    }
+    var catalog =
+        new Catalog(shared.getVersion(), 0, List.of(table), List.of(), List.of(), List.of());
+    return findTable(shared.compileCatalog(catalog, Set.of()), table.id());
+  }
+
+  private @Nullable TableSchema findTable(Schema source, int tableId) {
+    TableSchema table = source.findTable(tableId);
+    return table == null || table.getTable().namespace().databaseId() != databaseId ? null : table;
+  }
+
   /** {@code initialFilter} is the one from before the transaction's own schema changes. */
   private Promise<DecodedTransaction> decodeRows(
       LoggedTransaction transaction,
-      Schema current,
+      IntFunction<@Nullable TableSchema> tableLookup,
       PublicationFilter initialFilter,
       List<TableSchema> truncatedTables) {
     PublicationFilter finalFilter = requireNonNull(filter);
-    List<ReplayedChange> replayed = ChangeReplayer.replayChanges(transaction, current, databaseId);
+    List<ReplayedChange> replayed = ChangeReplayer.replayChanges(transaction, tableLookup);
     if (transaction.commitLsn() >= startLsn && needsPublications(replayed)) {
       finalFilter.checkComplete();
     }
@@ -264,7 +300,8 @@ final class ChangeDecoder {
         deletes.acceptUpdate(change);
       }
     }
-    for (Change delete : deletes.takeReleasedDeletes(transaction.changes().getFirst().followsUpgrade())) {
+    for (Change delete :
+        deletes.takeReleasedDeletes(transaction.changes().getFirst().followsUpgrade())) {
       released.add(
           delete.lsn() < transaction.beginLsn()
               ? delete

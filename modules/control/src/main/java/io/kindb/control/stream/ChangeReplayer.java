@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
-import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.partition.protocol.CommittedChange;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,21 +37,23 @@ final class ChangeReplayer {
   }
 
   private final LoggedTransaction transaction;
-  private final Schema schema;
-  private final int databaseId;
+  private final IntFunction<@Nullable TableSchema> tableLookup;
   private final Map<byte[], KeyState> statesByKey = KeyMap.createLookupMap();
   private final List<ReplayedChange> changes = new ArrayList<>();
 
-  private ChangeReplayer(LoggedTransaction transaction, Schema schema, int databaseId) {
+  private ChangeReplayer(
+      LoggedTransaction transaction, IntFunction<@Nullable TableSchema> tableLookup) {
     this.transaction = transaction;
-    this.schema = schema;
-    this.databaseId = databaseId;
+    this.tableLookup = tableLookup;
   }
 
-  /** Returns the changes of one database's tables, in {@link ChangeOrderer#STEP_ORDER}. */
+  /**
+   * Returns the changes of the tables that {@code tableLookup} finds by id, in {@link
+   * ChangeOrderer#STEP_ORDER}.
+   */
   static List<ReplayedChange> replayChanges(
-      LoggedTransaction transaction, Schema schema, int databaseId) {
-    var replayer = new ChangeReplayer(transaction, schema, databaseId);
+      LoggedTransaction transaction, IntFunction<@Nullable TableSchema> tableLookup) {
+    var replayer = new ChangeReplayer(transaction, tableLookup);
     int stepCount = replayer.replayEvents();
     for (CommittedChange logged : transaction.changes()) {
       logged.rows().forEach(row -> replayer.addRemainder(row, stepCount));
@@ -97,7 +99,10 @@ final class ChangeReplayer {
       byte[] oldValue = null;
       if (event.kind() != RowEvent.Kind.INSERT) {
         KeyState state = getState(oldKey);
-        oldValue = requireNonNull(state.value, "the event of an update or delete has no old row");
+        oldValue =
+            requireNonNull(
+                state.value != null ? state.value : event.oldValue(),
+                "the event of an update or delete has no old row");
         state.value = null;
         state.deleteIndex = event.kind() == RowEvent.Kind.DELETE ? changes.size() : -1;
       }
@@ -155,7 +160,6 @@ final class ChangeReplayer {
   }
 
   private @Nullable TableSchema findTable(byte[] key) {
-    TableSchema table = schema.findTable(Keys.getRelationId(key));
-    return table == null || table.getTable().namespace().databaseId() != databaseId ? null : table;
+    return tableLookup.apply(Keys.getRelationId(key));
   }
 }

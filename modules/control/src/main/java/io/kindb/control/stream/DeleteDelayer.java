@@ -1,6 +1,5 @@
 package io.kindb.control.stream;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Holds back the DELETE of a row until no other row of the consumer references it (L6).

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param events the partition's part of the transaction's events, which may concern its other
  *     partitions
  * @param followsUpgrade whether it was logged with row events enabled. A reader of the previous
- *     release cannot have sent it, so only then may the order of a stream differ from that release's
+ *     release cannot have sent it, so only then may the order of a stream differ from that
+ *     release's
  */
 public record CommittedChange(
     long timestamp,
@@ -23,7 +24,8 @@ public record CommittedChange(
     @Nullable TransactionId cascadeId,
     List<Row> rows,
     List<byte[]> endedTombstoneKeys,
-    @Since(6) List<RowEvent> events, @Since(6) boolean followsUpgrade) {
+    @Since(6) List<RowEvent> events,
+    @Since(6) boolean followsUpgrade) {
   /**
    * Stored values. {@code oldValue} is null for an insert, and {@code newValue} for a delete.
    *
@@ -35,7 +37,14 @@ public record CommittedChange(
   /** Returns a change without rows, which precedes the others of its timestamp. */
   public static CommittedChange createTombstoneEnd(long timestamp, List<byte[]> rowKeys) {
     return new CommittedChange(
-        timestamp, new TransactionId(0, 0), 0, null, List.of(), rowKeys, List.of(), /* followsUpgrade= */ false);
+        timestamp,
+        new TransactionId(0, 0),
+        0,
+        null,
+        List.of(),
+        rowKeys,
+        List.of(),
+        /* followsUpgrade= */ false);
   }
 
   public long computeSizeBytes() {

@@ -1,6 +1,10 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.Table;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Codec;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param position orders the events of a step
  * @param oldKey the previous key, if an update has changed it
  * @param payload the new row, unless that is the one that the transaction stores at {@code key}
- * @param target null unless the transaction has since renamed the table or changed its publications
+ * @param oldValue the stored row, if the transaction has since discarded the table, whose rows it
+ *     then does not write
+ * @param discardedTable the last definition of such a table, in its first event
+ * @param target null unless the transaction has since renamed or discarded the table, or changed
+ *     its publications
  */
 public record RowEvent(
     int step,
@@ -25,9 +33,13 @@ public record RowEvent(
     byte[] key,
     byte @Nullable [] oldKey,
     byte @Nullable [] payload,
+    byte @Nullable [] oldValue,
+    @Nullable Table discardedTable,
     @Nullable Target target) {
   /** The numbers, flags and lengths of an event or of a target. */
-  private static final int FIXED_BYTES = 24;
+  private static final int FIXED_BYTES = 28;
+
+  private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
 
   /** The operation. */
   public enum Kind {
@@ -48,6 +60,11 @@ public record RowEvent(
     }
   }
 
+  /** Returns an event of a transaction that only inserts rows. */
+  public static RowEvent createInsert(int position, byte[] key) {
+    return new RowEvent(0, position, Kind.INSERT, key, null, null, null, null, null);
+  }
+
   /** Returns a lookup key for the uses of {@code key} within one step. */
   public static byte[] qualifyKey(int step, byte[] key) {
     return ByteBuffer.allocate(key.length + Integer.BYTES).put(key).putInt(step).array();
@@ -59,6 +76,14 @@ public record RowEvent(
         + key.length
         + (oldKey == null ? 0 : oldKey.length)
         + (payload == null ? 0 : payload.length)
+        + (oldValue == null ? 0 : oldValue.length)
+        + (discardedTable == null ? 0 : computeTableBytes(discardedTable))
         + (target == null ? 0 : target.computeSizeBytes());
+  }
+
+  private static int computeTableBytes(Table table) {
+    var writer = new ByteWriter();
+    TABLE_CODEC.write(writer, table);
+    return writer.getSize();
   }
 }

@@ -102,8 +102,7 @@ public final class InsertPlan {
     if (publishedKeys != null && publishedKeys.size() > 1) {
       int position = 0;
       for (byte[] key : publishedKeys) {
-        request.addEvent(
-            key, new RowEvent(0, position++, RowEvent.Kind.INSERT, key, null, null, null));
+        request.addEvent(key, RowEvent.createInsert(position++, key));
       }
     }
     publishedKeys = null;

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +41,13 @@ public final class KeyExchanges {
   private record Release(int updateIndex, @Nullable IndexSchema index, byte[] oldKey) {}
 
   private final WriteScope scope;
+  private final IntFunction<TableSchema> tableLookup;
   private final List<Update> updates = new ArrayList<>(0);
   private final Map<byte[], Release> releasesByKey = KeyMap.createLookupMap();
   private final Set<byte[]> temporaryKeys = KeyMap.createLookupSet();
 
-  public KeyExchanges(WriteScope scope) {
+  public KeyExchanges(WriteScope scope, IntFunction<TableSchema> tableLookup) {
+    this.tableLookup = tableLookup;
     this.scope = scope;
   }
 
@@ -195,6 +198,6 @@ public final class KeyExchanges {
   }
 
   private TableSchema getTable(StatementChange change) {
-    return scope.schema().getTable(change.first().tableId());
+    return tableLookup.apply(change.first().tableId());
   }
 }

@@ -1,7 +1,9 @@
 package io.kindb.transaction.constraint;
 
+import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Publication;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -26,6 +28,7 @@ public final class PendingCascades {
   private final WriteBuffer buffer;
   private final Set<Integer> affectedTableIds = new HashSet<>();
   private final Map<Integer, Boolean> overlapsByTableId = new HashMap<>();
+  private final Map<Integer, Boolean> archiveOverlapsByTableId = new HashMap<>(0);
 
   public PendingCascades(Schema schema, WriteBuffer buffer) {
     this.schema = schema;
@@ -101,7 +104,7 @@ public final class PendingCascades {
     return affectsRead(table)
         || (write instanceof RowWrite.Delete delete
             && overlapsCascade(table)
-            && (expandsDeletes || cascadesInBuffer(delete)))
+            && (expandsDeletes || cascadesInBuffer(delete) || overlapsInArchive(table)))
         || (write instanceof RowWrite.Put put
             && (table.getParentEdges().stream().anyMatch(edge -> affectsRead(edge.getParent()))
                 || changesReferencedKey(put)
@@ -112,6 +115,31 @@ public final class PendingCascades {
     return overlapsByTableId.computeIfAbsent(
         table.getId(),
         _ -> !Collections.disjoint(affectedTableIds, Edges.findAffectedTableIds(table)));
+  }
+
+  /**
+   * Two cascades run in any order. A subscriber that gets updates but no deletes would show whether
+   * one has nulled a row before the other deleted it.
+   */
+  private boolean overlapsInArchive(TableSchema table) {
+    return archiveOverlapsByTableId.computeIfAbsent(
+        table.getId(),
+        _ ->
+            Edges.findAffectedTableIds(table).stream()
+                .filter(affectedTableIds::contains)
+                .map(schema::getTable)
+                .anyMatch(this::isNulledInArchive));
+  }
+
+  private boolean isNulledInArchive(TableSchema table) {
+    return schema.listPublications().stream()
+            .anyMatch(
+                publication ->
+                    publication.operations().contains(Publication.Operation.UPDATE)
+                        && !publication.operations().contains(Publication.Operation.DELETE)
+                        && publication.includesTable(table.getTable()))
+        && table.getParentEdges().stream()
+            .anyMatch(edge -> edge.getDeleteBehavior() == DeleteBehavior.SET_NULL);
   }
 
   /** Such a cascade could change rows that an earlier statement has already deleted. */

@@ -44,19 +44,32 @@ final class PublicationHistory {
   private final Map<Integer, NavigableMap<Integer, Description>> descriptionsByTableId =
       new HashMap<>(0);
 
+  private final Map<Integer, TableSchema> discardedTablesById = new HashMap<>(0);
+
+  /** Returns the last definition of a table that a DROP or TRUNCATE has discarded, or null. */
+  @Nullable TableSchema findDiscardedTable(int tableId) {
+    return discardedTablesById.get(tableId);
+  }
+
   boolean isEmpty() {
     return descriptionsByTableId.isEmpty();
   }
 
   /** The writes of {@code buffer} conform to {@code previous}, which {@code next} replaces. */
-  void recordSchemaChange(WriteBuffer buffer, Schema previous, Schema next) {
+  void recordSchemaChange(WriteBuffer buffer, Schema base, Schema previous, Schema next) {
     for (TableSchema table : previous.getTables()) {
       TableSchema successor = next.findTable(table.getId());
-      if (successor == null || !buffer.mayHaveChanges(table.getId())) {
+      if (!buffer.mayHaveChanges(table.getId())) {
         continue;
       }
+      // No subscriber has a table that the block has created.
+      int oid = table.getTable().getOid();
+      if (successor == null
+          && base.getTables().stream().anyMatch(old -> old.getTable().getOid() == oid)) {
+        discardedTablesById.put(table.getId(), table);
+      }
       var description = Description.of(previous, table.getTable());
-      if (!description.equals(Description.of(next, successor.getTable()))) {
+      if (successor == null || !description.equals(Description.of(next, successor.getTable()))) {
         descriptionsByTableId
             .computeIfAbsent(table.getId(), _ -> new TreeMap<>())
             .putIfAbsent(buffer.getStatementCount(), description);

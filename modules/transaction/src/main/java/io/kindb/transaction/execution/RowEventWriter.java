@@ -3,6 +3,8 @@ package io.kindb.transaction.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Publication;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
@@ -20,8 +22,10 @@ import io.kindb.transaction.constraint.WriteScope;
 import io.kindb.transaction.execution.PublicationHistory.Description;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ final class RowEventWriter {
   private final PublicationHistory history;
   private final CommitRequest request;
   private final Map<Integer, Boolean> publishedByTableId = new HashMap<>();
+  private final Set<Integer> describedTableIds = new HashSet<>(0);
   private Map<Integer, RowWrite.Put> temporaryRowsByPosition = Map.of();
 
   private RowEventWriter(WriteScope scope, PublicationHistory history, CommitRequest request) {
@@ -60,12 +65,22 @@ final class RowEventWriter {
         _ -> {
           TableSchema table = scope.schema().findTable(tableId);
           return table != null
-              && (scope.schema().isPublished(table) || history.wasPublished(tableId));
+              ? scope.schema().isPublished(table) || history.wasPublished(tableId)
+              : history.findDiscardedTable(tableId) != null && history.wasPublished(tableId);
         });
   }
 
+  private boolean isDiscarded(RowChange change) {
+    return scope.schema().findTable(change.tableId()) == null;
+  }
+
+  private TableSchema getTable(int tableId) {
+    TableSchema table = scope.schema().findTable(tableId);
+    return table != null ? table : requireNonNull(history.findDiscardedTable(tableId));
+  }
+
   private Promise<Unit> addChanges(List<StatementChange> changes) {
-    var exchanges = new KeyExchanges(scope);
+    var exchanges = new KeyExchanges(scope, this::getTable);
     return scope
         .buffer()
         .runPass(changes, exchanges::addChange)
@@ -89,7 +104,7 @@ final class RowEventWriter {
     }
     boolean isStored =
         requireNonNull(scope.buffer().findChange(last.key())).position() == last.position();
-    byte[] payload = isStored ? null : last.payload();
+    byte[] payload = isStored && !isDiscarded(last) ? null : last.payload();
     if (change.isInsert()) {
       addEvent(first, step, RowEvent.Kind.INSERT, last.key(), last.key(), payload);
       return;
@@ -119,7 +134,20 @@ final class RowEventWriter {
             key,
             Arrays.equals(oldKey, key) ? null : oldKey,
             payload,
+            findDiscardedValue(first),
+            isDiscarded(first) && describedTableIds.add(first.tableId())
+                ? getTable(first.tableId()).getTable()
+                : null,
             findTarget(first, kind)));
+  }
+
+  private byte @Nullable [] findDiscardedValue(RowChange change) {
+    Row base = change.base();
+    return base == null || change.previous() != null || !isDiscarded(change)
+        ? null
+        : RowCodec.createStoredValue(
+            base.version(),
+            getTable(change.tableId()).getRowCodec().encodePayloadWithoutLimit(base));
   }
 
   private RowEvent.@Nullable Target findTarget(RowChange change, RowEvent.Kind kind) {
@@ -128,7 +156,7 @@ final class RowEventWriter {
       return null;
     }
     Schema schema = scope.schema();
-    Table table = schema.getTable(change.tableId()).getTable();
+    Table table = getTable(change.tableId()).getTable();
     Publication.Operation operation =
         switch (kind) {
           case INSERT -> Publication.Operation.INSERT;
@@ -136,6 +164,9 @@ final class RowEventWriter {
           case DELETE -> Publication.Operation.DELETE;
         };
     RowEvent.Target target = earlier.createTarget(operation);
-    return target.equals(Description.of(schema, table).createTarget(operation)) ? null : target;
+    return !isDiscarded(change)
+            && target.equals(Description.of(schema, table).createTarget(operation))
+        ? null
+        : target;
   }
 }

@@ -162,7 +162,7 @@ public final class TransactionSchema {
       return;
     }
     buffer.recordDroppedTables(getCurrent());
-    publicationHistory.recordSchemaChange(buffer, previous, getCurrent());
+    publicationHistory.recordSchemaChange(buffer, getBase(), previous, getCurrent());
     foreignKeyHistory.recordSchemaChange(buffer, previous, getCurrent());
     for (TableSchema table : getCurrent().getTables()) {
       if (buffer.mayHaveChanges(table.getId())) {

@@ -1,7 +1,5 @@
 package io.kindb.partition.leader.log;
 
-import io.kindb.runtime.ByteReader;
-import io.kindb.runtime.ClusterFeature;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.RowCodec;
@@ -14,6 +12,8 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.LogBlocks;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.PartitionFormat;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -145,7 +145,8 @@ final class ChangeCollector {
               cascadeId,
               rows,
               List.of(),
-              details.events(), followsUpgrade));
+              details.events(),
+              followsUpgrade));
     }
   }
 }
