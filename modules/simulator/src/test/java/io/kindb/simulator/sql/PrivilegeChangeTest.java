@@ -8,8 +8,8 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -120,13 +120,33 @@ class PrivilegeChangeTest extends TwoClientTestBase {
     assertThatExceptionOfType(SqlException.class).isThrownBy(() -> reporter.executeQuery("COMMIT"));
   }
 
-  @Test
-  @ExpectedFailure("LOCK TABLE is a schema change, and holds the queue of all of them")
-  void tableLockOfAWriterDelaysNoRevocation() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP ROLE reporter",
+        "BEGIN; ALTER ROLE reporter NOLOGIN; COMMIT",
+        "REVOKE pg_write_all_data FROM reporter"
+      })
+  void tableLockOfAWriterDoesNotBlockItsRemoval(String removal) {
     client.query("GRANT pg_read_all_data, pg_write_all_data TO reporter");
     reporter.executeQuery("BEGIN; LOCK TABLE users");
+    Promise<SqlResult> result = client.execute(removal);
 
-    assertThat(client.awaitResult("SET lock_timeout = '10s'; DROP ROLE reporter").error()).isNull();
+    assertThat(simulation.tryRunUntil(() -> reporter.disconnectReason != null, 10_000)).isTrue();
+    reporter.session.close();
+    simulation.await(result).requireSuccess();
+  }
+
+  @Test
+  void removalOfARoleEndsNoOtherSessionThatItWaitsFor() {
+    client.query("CREATE ROLE other; GRANT pg_read_all_data, pg_write_all_data TO reporter");
+    reporter.executeQuery("BEGIN; LOCK TABLE users");
+    Promise<SqlResult> result = client.execute("DROP ROLE other");
+    simulation.runFor(10_000);
+
+    assertThat(reporter.disconnectReason).isNull();
+    reporter.executeQuery("COMMIT");
+    simulation.await(result).requireSuccess();
   }
 
   @Test

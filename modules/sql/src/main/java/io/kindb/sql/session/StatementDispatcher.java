@@ -177,6 +177,7 @@ final class StatementDispatcher {
                 .then(_ -> executor.execute(statement, context, cancellation, settings))
             : executor.stage(
                 statement, context, cancellation, settings, block.getStagedChanges(executor));
+    new RoleEviction(engine, state).watchCommand(statement.command(), tag);
     return tag.then(
             commandTag ->
                 commandTag.equals(DdlExecutor.FILL_TABLE_TAG)
