@@ -1,5 +1,6 @@
 package io.kindb.partition;
 
+import io.kindb.partition.leader.log.RetentionClock;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.LoopContext;
@@ -106,6 +107,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final long startTimestamp;
   private final FollowerBacklog followerBacklog;
   private final ChangeLogLimiter changeLogLimiter;
+  private final RetentionClock retentionClock;
   private final StaleEntryStore.Budget staleEntryBudget;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
   private Consumer<Effect> effectListener = _ -> {};
@@ -133,6 +135,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new ClockHistory(loop, runtime.getClock()),
             new LongAdder());
+    retentionClock = new RetentionClock(runtime, loop);
     reads = new ReadContext(runtime, new PinRegistry(loop, readAdmission), readAdmission);
     cascades =
         new CascadeContext(
@@ -278,6 +281,10 @@ public final class PartitionHost implements StateMachine.Factory {
 
   FollowedTerms getFollowedTerms() {
     return followedTerms;
+  }
+
+  RetentionClock getRetentionClock() {
+    return retentionClock;
   }
 
   ChangeLogLimiter getChangeLogLimiter() {
@@ -435,6 +442,7 @@ public final class PartitionHost implements StateMachine.Factory {
         .outcomeHorizon()
         .sampleClock(loop.getMonotonicMillis(), context.runtime().getClock().nextTimestamp());
     context.historyBudget().advanceTick();
+    retentionClock.handleTick();
     reads.pins().removeIdlePins();
     context.clockHistory().sampleClock();
     cascades.lockWaits().handleTick();

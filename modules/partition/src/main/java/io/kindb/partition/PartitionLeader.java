@@ -103,6 +103,7 @@ final class PartitionLeader {
     deleteLog =
         new DeleteLogHandler(
             leadership,
+            host.getRetentionClock(),
             () -> cascades.executor().getUndoRetentionSeconds(leadership.getPartitionId()),
             this::awaitEvaluatedAttempts);
     participant = new Participant(leadership, host.getCommitContext(), cascades, fence, tombstones);

@@ -98,7 +98,7 @@ public enum ClusterFeature {
   /** A single statement rewrites a table while it accepts writes, if the primary key stays. */
   ONLINE_REWRITES(5),
 
-  /** A delete records the parent of each cleared reference, and the rows that it had written. */
+  /** A delete records each cleared reference's parent, its own writes, and its time. */
   PARENT_KEYS_IN_DELETES(6),
 
   /** The answer to a merged scan may omit the partitions that its loop does not lead. */

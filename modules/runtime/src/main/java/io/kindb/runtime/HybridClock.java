@@ -23,4 +23,7 @@ public interface HybridClock {
    * Otherwise it starts to extend the bound, and returns false.
    */
   boolean tryObserveTimestamp(long timestamp);
+
+  /** Returns the durable bound from which this process has resumed, or 0 on a new disk. */
+  long getRestartTimestamp();
 }

@@ -1,5 +1,9 @@
 package io.kindb.backup.undo;
 
+import io.kindb.backup.archive.LogInterval;
+import io.kindb.backup.archive.Cut;
+import io.kindb.runtime.HybridClock;
+import java.util.function.ToLongBiFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.Archive;
@@ -42,8 +46,12 @@ public record BackupDeleteArchive(
     Disk disk,
     String temporaryDirectory)
     implements DeleteArchive {
-  /** A log without a gap: that after {@code base}, which is the oldest of its chain. */
-  private record Chain(Archive archive, ArchiveIndex.Base base) {}
+  /**
+   * A log without a gap: that after {@code base}, which is the oldest of its chain.
+   *
+   * @param maxTimestamp the greatest id that a requested delete can have in it
+   */
+  private record Chain(Archive archive, ArchiveIndex.Base base, long maxTimestamp) {}
 
   @Override
   public Supplier<Promise<List<DeleteSummary>>> scanDeletes(
@@ -56,7 +64,7 @@ public record BackupDeleteArchive(
                 .computeIfAbsent(partitionId, _ -> new PageSums(page.deleteId()))
                 .addPage(page.decodePage(gateway.clusterVersion()));
     Promise<ArrayDeque<LogScan>> scans =
-        listChains(minTimestamp, maxTimestamp)
+        listChains(minTimestamp, (archive, base) -> findMaxId(archive, base, maxTimestamp))
             .map(
                 chains ->
                     chains.stream()
@@ -67,22 +75,31 @@ public record BackupDeleteArchive(
                                     chain.archive,
                                     chain.base,
                                     minTimestamp,
-                                    maxTimestamp,
+                                    chain.maxTimestamp,
                                     listener,
                                     cancellationCheck))
                         .collect(Collectors.toCollection(ArrayDeque::new)));
     return () ->
-        scans
-            .then(BackupDeleteArchive::readEndedIds)
-            .map(
-                ids ->
-                    ids.stream().map(id -> mergeSums(requireNonNull(sumsById.remove(id)))).toList())
+        Promise.repeatUntilPresent(
+                () ->
+                    scans
+                        .then(BackupDeleteArchive::readEndedIds)
+                        .map(
+                            ids -> {
+                              List<DeleteSummary> deletes =
+                                  ids.stream()
+                                      .map(id -> mergeSums(requireNonNull(sumsById.remove(id))))
+                                      .filter(delete -> isInPeriod(delete, minTimestamp, maxTimestamp))
+                                      .toList();
+                              return Optional.of(deletes)
+                                  .filter(_ -> ids.isEmpty() || !deletes.isEmpty());
+                            }))
             .recover(BackupDeleteArchive::convertFailure);
   }
 
   @Override
   public Promise<Optional<DeleteSource>> openDelete(TransactionId id, Runnable cancellationCheck) {
-    return listChains(id.timestamp(), id.timestamp())
+    return listChains(id.timestamp(), (_, _) -> id.timestamp())
         .then(
             chains ->
                 chains.isEmpty()
@@ -153,37 +170,64 @@ public record BackupDeleteArchive(
             .toList());
   }
 
-  /** The last chain may still grow, so it counts for every later timestamp. */
-  private Promise<List<Chain>> listChains(long minTimestamp, long maxTimestamp) {
+  private static boolean isInPeriod(DeleteSummary delete, long minTimestamp, long maxTimestamp) {
+    long timestamp = delete.getTimeMicros() << HybridClock.LOGICAL_BITS;
+    return minTimestamp <= timestamp && timestamp <= maxTimestamp;
+  }
+
+  /**
+   * Returns the greatest id of a delete after {@code base} whose time is at most that of {@code
+   * timestamp}. Ids exceed their times after a clock has been ahead. Blocks on {@code archive}.
+   */
+  private static long findMaxId(Archive archive, ArchiveIndex.Base base, long timestamp) {
+    long micros = timestamp >> HybridClock.LOGICAL_BITS;
+    if (base.range().latest().wallClockMicros() <= micros) {
+      return Long.MAX_VALUE;
+    }
+    Cut upper = base.range().earliest();
+    if (upper.wallClockMicros() <= micros) {
+      upper = base.range().latest();
+      List<LogInterval> intervals = archive.listIntervals(base, Long.MAX_VALUE);
+      for (int start = 0, end = intervals.size() - 1; start < end; ) {
+        int middle = (start + end) >>> 1;
+        Cut cut = archive.readLogManifest(intervals.get(middle)).end();
+        if (cut.wallClockMicros() <= micros) {
+          start = middle + 1;
+        } else {
+          upper = cut;
+          end = middle;
+        }
+      }
+    }
+    return upper.hasSynchronizedClocks() ? timestamp : Math.max(timestamp, upper.timestamp());
+  }
+
+  /** {@code maxIdFunction} yields {@link Chain#maxTimestamp}, and may block. */
+  private Promise<List<Chain>> listChains(
+      long minTimestamp, ToLongBiFunction<Archive, ArchiveIndex.Base> maxIdFunction) {
     return urlSource
         .get()
         .then(
-            url -> {
-              if (url.isEmpty()) {
-                return Promise.of(List.of());
-              }
-              var archive = new Archive(stores, url.get(), gateway.clusterVersion());
-              return gateway
-                  .loop()
-                  .executeBlocking(
-                      () -> {
-                        ArchiveIndex index = archive.readIndex();
-                        archive.checkOwner(clusterIdSource.getAsLong());
-                        return index;
-                      })
-                  .map(
-                      index -> {
-                        List<ArchiveIndex.Base> bases = index.listFirstBases();
-                        return bases.stream()
-                            .filter(base -> base.logStartTimestamp() < maxTimestamp)
-                            .filter(
-                                base ->
-                                    minTimestamp <= base.range().latestTimestamp()
-                                        || base.equals(bases.getLast()))
-                            .map(base -> new Chain(archive, base))
-                            .toList();
-                      });
-            });
+            url ->
+                url.isEmpty()
+                    ? Promise.of(List.of())
+                    : gateway
+                        .loop()
+                        .executeBlocking(() -> readChains(url.get(), minTimestamp, maxIdFunction)));
+  }
+
+  /** The last chain may still grow, so it counts for every later timestamp. */
+  private List<Chain> readChains(
+      String url, long minTimestamp, ToLongBiFunction<Archive, ArchiveIndex.Base> maxIdFunction) {
+    var archive = new Archive(stores, url, gateway.clusterVersion());
+    List<ArchiveIndex.Base> bases = archive.readIndex().listFirstBases();
+    archive.checkOwner(clusterIdSource.getAsLong());
+    return bases.stream()
+        .filter(
+            base -> minTimestamp <= base.range().latestTimestamp() || base.equals(bases.getLast()))
+        .map(base -> new Chain(archive, base, maxIdFunction.applyAsLong(archive, base)))
+        .filter(chain -> chain.base.logStartTimestamp() < chain.maxTimestamp)
+        .toList();
   }
 
   private static <T> Promise<T> convertFailure(RuntimeException failure) {

@@ -1,5 +1,6 @@
 package io.kindb.partition.leader;
 
+import io.kindb.runtime.HybridClock;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Row;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class DeletePageBuilder {
   /** Keeps a log entry below the size limit of a message. */
   private static final long MAX_RETAINED_BYTES = 96 << 20;
+
+  private static final long MAX_CLOCK_OFFSET_MICROS = 500_000;
 
   private static final byte[] OMITTED_VALUE = {};
 
@@ -62,6 +65,7 @@ public final class DeletePageBuilder {
       Leadership leadership, TransactionId deleteId, int roleId, long commitPageId) {
     ClusterVersion version = leadership.context.runtime().getClusterVersion();
     boolean hasParentKeys = version.isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
+    long wallClockMicros = hasParentKeys && !roots.isEmpty() ? findTime(leadership, deleteId) : 0;
     var pages = new ArrayList<DeleteLog.EncodedPage>(1);
     for (int index = 0; index < changes.size(); ) {
       var page =
@@ -72,7 +76,8 @@ public final class DeletePageBuilder {
               new ArrayList<>(1),
               new ArrayList<>(),
               new ArrayList<>(0),
-              new ArrayList<>(0));
+              new ArrayList<>(0),
+              wallClockMicros);
       int startIndex = index;
       int endIndex = Math.min(changes.size(), index + DeletePage.MAX_CHANGE_COUNT);
       for (int byteCount = 0; index < endIndex && byteCount < DeletePage.MAX_BYTES; index++) {
@@ -90,6 +95,14 @@ public final class DeletePageBuilder {
       pages.add(DeleteLog.EncodedPage.encodePage(version, deleteId, page));
     }
     return pages;
+  }
+
+  /** Returns {@link DeletePage#wallClockMicros}. */
+  private static long findTime(Leadership leadership, TransactionId deleteId) {
+    long micros = leadership.context.runtime().getWallClockMicros();
+    return (deleteId.timestamp() >> HybridClock.LOGICAL_BITS) - micros > MAX_CLOCK_OFFSET_MICROS
+        ? micros
+        : 0;
   }
 
   private DeletePage.DeletedRow retainRow(byte[] key, byte[] storedValue) {

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param commitPageId 0, or the id of a page without which this one is void
  * @param roleId the role that has deleted {@code roots}
  * @param writtenRows the transaction's own writes that its cascades may remove after the commit
+ * @param wallClockMicros the time of the delete of {@code roots}, or 0 if its id tells that. After
+ *     a clock has been ahead, all ids stay near its time until the other clocks reach that
  */
 public record DeletePage(
     long pageId,
@@ -37,7 +39,8 @@ public record DeletePage(
     List<Root> roots,
     List<DeletedRow> rows,
     List<NulledReference> references,
-    @Since(6) List<WrittenRow> writtenRows) {
+    @Since(6) List<WrittenRow> writtenRows,
+    @Since(6) long wallClockMicros) {
   public static final Codec<DeletePage> STORED_CODEC = RecordCodec.create(DeletePage.class);
 
   /** A page ends with the row that reaches this size or {@link #MAX_CHANGE_COUNT}. */

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.TreeSet;
  *
  * @param tableIds the tables of the deleted rows
  * @param undecidedCount see {@link DeletePage#countUndecidedChanges}
+ * @param wallClockMicros the least {@link DeletePage#wallClockMicros} that is not 0, or 0
  */
 public record DeleteSummary(
     TransactionId deleteId,
@@ -19,7 +21,8 @@ public record DeleteSummary(
     SortedSet<Integer> tableIds,
     long rowCount,
     long referenceCount,
-    @Since(6) long undecidedCount) {
+    @Since(6) long undecidedCount,
+    @Since(6) long wallClockMicros) {
   public static DeleteSummary summarizePage(TransactionId deleteId, DeletePage page) {
     var tableIds = new TreeSet<Integer>();
     page.rows().forEach(row -> tableIds.add(row.tableId()));
@@ -30,13 +33,21 @@ public record DeleteSummary(
         tableIds,
         page.rows().size(),
         page.references().size(),
-        page.countUndecidedChanges());
+        page.countUndecidedChanges(),
+        page.wallClockMicros());
+  }
+
+  /** Returns the time of the delete, in microseconds since the Unix epoch. */
+  public long getTimeMicros() {
+    return wallClockMicros != 0
+        ? wallClockMicros
+        : deleteId.timestamp() >> HybridClock.LOGICAL_BITS;
   }
 
   /** Returns the same sums with other roots, which the role {@code newRoleId} has deleted. */
   public DeleteSummary withRoots(int newRoleId, List<DeletePage.Root> newRoots) {
     return new DeleteSummary(
-        deleteId, newRoleId, newRoots, tableIds, rowCount, referenceCount, undecidedCount);
+        deleteId, newRoleId, newRoots, tableIds, rowCount, referenceCount, undecidedCount, wallClockMicros);
   }
 
   /** {@code parts} is not empty, and belongs to one delete. */
@@ -50,6 +61,7 @@ public record DeleteSummary(
     long rowCount = 0;
     long referenceCount = 0;
     long undecidedCount = 0;
+    long wallClockMicros = 0;
     for (DeleteSummary part : parts) {
       roots.addAll(part.roots);
       tableIds.addAll(part.tableIds);
@@ -57,6 +69,10 @@ public record DeleteSummary(
       rowCount += part.rowCount;
       referenceCount += part.referenceCount;
       undecidedCount += part.undecidedCount;
+      if (part.wallClockMicros != 0
+          && (wallClockMicros == 0 || part.wallClockMicros < wallClockMicros)) {
+        wallClockMicros = part.wallClockMicros;
+      }
     }
     return new DeleteSummary(
         parts.getFirst().deleteId,
@@ -65,6 +81,6 @@ public record DeleteSummary(
         tableIds,
         rowCount,
         referenceCount,
-        undecidedCount);
+        undecidedCount, wallClockMicros);
   }
 }

@@ -92,6 +92,11 @@ public final class BoundedHybridClock implements HybridClock {
     return true;
   }
 
+  @Override
+  public long getRestartTimestamp() {
+    return initialBound;
+  }
+
   /**
    * Returns how long the wall clock needs to reach the bound from which a restart has resumed.
    * Until then the clock would only count, and its timestamps would name no time. Returns 0 for a

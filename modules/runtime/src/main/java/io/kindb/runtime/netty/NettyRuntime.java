@@ -194,6 +194,11 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
     public void observeTimestamp(long timestamp) {}
 
     @Override
+    public long getRestartTimestamp() {
+      return 0;
+    }
+
+    @Override
     public boolean tryObserveTimestamp(long timestamp) {
       return true;
     }

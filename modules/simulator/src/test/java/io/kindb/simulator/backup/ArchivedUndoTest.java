@@ -1,5 +1,9 @@
 package io.kindb.simulator.backup;
 
+import io.kindb.simulator.cluster.SimulatedCluster;
+import static java.util.Objects.requireNonNull;
+import io.kindb.backup.archive.ObjectStore;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.backup.protocol.BackupRequest;
@@ -121,6 +125,52 @@ class ArchivedUndoTest extends TwoClientTestBase {
         .containsExactly(List.of("(4)"));
     otherClient.query("SELECT kindb.undo_delete(delete_id, true) FROM kindb.archived_deletes");
     assertThat(countRows("tasks")).isEqualTo(98);
+  }
+
+  @Test
+  void settingsSelectTheTimeAfterAClockHasBeenAhead() {
+    startBackup();
+    cluster.getMachine(2).jumpClock(7_200_000);
+    simulation.runFor(3_000);
+    cluster.getMachine(2).jumpClock(-7_200_000);
+    var times = new ArrayList<Object>();
+    for (int id = 1; id <= 3; id++) {
+      simulation.runFor(CATCH_UP_MILLIS);
+      times.add(client.query("SELECT now()::text").getFirst().getFirst());
+      simulation.runFor(2_000);
+      client.query("DELETE FROM tasks WHERE id = " + id);
+    }
+    simulation.runFor(CATCH_UP_MILLIS);
+    client.query(
+        "SET kindb.archive_from = '%s'; SET kindb.archive_to = '%s'"
+            .formatted(times.get(1), times.get(2)));
+
+    assertThat(client.query("SELECT key FROM kindb.archived_deletes"))
+        .containsExactly(List.of("(2)"));
+  }
+
+  @Test
+  void backupOfAnotherClusterIsRefused() {
+    setRetention(0);
+    startBackup();
+    client.query("DELETE FROM tasks WHERE id = 1");
+    simulation.runFor(CATCH_UP_MILLIS);
+    String id = (String) client.query("TABLE kindb.archived_deletes").getFirst().getFirst();
+    while (sendRequest(new BackupRequest.Stop()).isRunning()) {
+      simulation.runFor(100);
+    }
+    SimulatedCluster otherCluster = SimulatedCluster.start(2, 1, 8);
+    otherCluster.getSimulation().await(otherCluster.callBackup(new BackupRequest.Start(URL, 86_400)));
+    ObjectStore store = cluster.getObjectStore(URL);
+    ObjectStore otherStore = otherCluster.getObjectStore(URL);
+    store.deleteTree("index");
+    for (String name : otherStore.listNames("index")) {
+      store.putObject("index/" + name, requireNonNull(otherStore.findObject("index/" + name)));
+    }
+
+    assertThat(client.awaitResult("TABLE kindb.archived_deletes").error())
+        .hasMessageContaining("another cluster");
+    assertThat(undoDelete(id).getSqlState()).isEqualTo(SqlState.IO_ERROR);
   }
 
   private void startBackup() {

@@ -93,7 +93,7 @@ final class DeleteView {
             SqlType.TIMESTAMPTZ,
             row ->
                 DateTimes.fromUnixMicros(
-                    row.delete.deleteId().timestamp() >> HybridClock.LOGICAL_BITS))
+                    row.delete.getTimeMicros()))
         .addColumn("role_name", SqlType.TEXT, RootRow::roleName)
         .addColumn("row_count", SqlType.BIGINT, row -> row.delete.rowCount())
         .addColumn("reference_count", SqlType.BIGINT, row -> row.delete.referenceCount())

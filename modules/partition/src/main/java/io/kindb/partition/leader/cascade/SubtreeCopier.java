@@ -73,7 +73,7 @@ final class SubtreeCopier {
     return DeleteLog.EncodedPage.encodePage(
         leadership.context.runtime().getClusterVersion(),
         deleteId,
-        new DeletePage(commitPageId, 0, 0, List.of(), List.of(), List.of(), List.of()));
+        new DeletePage(commitPageId, 0, 0, List.of(), List.of(), List.of(), List.of(), 0));
   }
 
   private Promise<Unit> copyRange(byte[] prefix) {

@@ -31,6 +31,7 @@ public final class DeleteLogHandler {
   private static final int BYTES_PER_ROOT = 40;
 
   private final Leadership leadership;
+  private final RetentionClock clock;
   private final DeleteLog log;
   private final ClusterVersion version;
   private final int partitionId;
@@ -44,9 +45,11 @@ public final class DeleteLogHandler {
    */
   public DeleteLogHandler(
       Leadership leadership,
+      RetentionClock clock,
       LongSupplier retentionSeconds,
       Supplier<Promise<Unit>> transactionBarrier) {
     this.leadership = leadership;
+    this.clock = clock;
     this.retentionSeconds = retentionSeconds;
     this.transactionBarrier = transactionBarrier;
     log = leadership.state.getDeleteLog();
@@ -67,7 +70,7 @@ public final class DeleteLogHandler {
       leadership.isDeleteLogEnabled = seconds > 0;
       moveStart(seconds > 0 ? leadership.nextTimestamp() : DeleteLog.DISABLED);
     } else {
-      long start = log.findTrimmedStart(computeExpiryTimestamp(seconds));
+      long start = log.findTrimmedStart(clock.computeExpiryTimestamp(seconds));
       if (start > 0) {
         moveStart(start);
       }
@@ -82,7 +85,7 @@ public final class DeleteLogHandler {
               long seconds = retentionSeconds.getAsLong();
               long start =
                   Math.max(
-                      log.getStartTimestamp(), seconds < 0 ? 0 : computeExpiryTimestamp(seconds));
+                      log.getStartTimestamp(), seconds < 0 ? 0 : clock.computeExpiryTimestamp(seconds));
               return leadership.readSnapshot(storage -> summarizeDeletes(storage, start, request));
             })
         .then(leadership::confirmResponse);
@@ -100,12 +103,6 @@ public final class DeleteLogHandler {
   private void moveStart(long timestamp) {
     isMovingStart = true;
     leadership.propose(new Effect.MoveDeleteLogStart(timestamp), () -> isMovingStart = false);
-  }
-
-  private long computeExpiryTimestamp(long seconds) {
-    long micros =
-        leadership.context.runtime().getWallClockMicros() - TimeUnit.SECONDS.toMicros(seconds);
-    return Math.max(0, micros) << HybridClock.LOGICAL_BITS;
   }
 
   /** An acknowledged transaction may still be prepared here. */
