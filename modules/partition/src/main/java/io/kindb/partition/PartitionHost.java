@@ -1,6 +1,5 @@
 package io.kindb.partition;
 
-import io.kindb.partition.leader.log.RetentionClock;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.LoopContext;
@@ -20,6 +19,7 @@ import io.kindb.partition.leader.commit.TransactionResolver;
 import io.kindb.partition.leader.lock.CascadeLockWaits;
 import io.kindb.partition.leader.lock.HolderMonitor;
 import io.kindb.partition.leader.log.PartitionBase;
+import io.kindb.partition.leader.log.RetentionClock;
 import io.kindb.partition.leader.read.BatchReader;
 import io.kindb.partition.leader.read.ReadContext;
 import io.kindb.partition.leader.read.ReadHandler;

@@ -1,14 +1,12 @@
 package io.kindb.backup.undo;
 
-import io.kindb.backup.archive.LogInterval;
-import io.kindb.backup.archive.Cut;
-import io.kindb.runtime.HybridClock;
-import java.util.function.ToLongBiFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.Archive;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.BackupException;
+import io.kindb.backup.archive.Cut;
+import io.kindb.backup.archive.LogInterval;
 import io.kindb.backup.archive.ObjectStore;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -17,6 +15,7 @@ import io.kindb.partition.protocol.DeleteSummary;
 import io.kindb.partition.protocol.PageSums;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Disk;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.undo.DeleteArchive;
 import io.kindb.transaction.undo.DeleteIds;
@@ -30,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -89,7 +89,8 @@ public record BackupDeleteArchive(
                               List<DeleteSummary> deletes =
                                   ids.stream()
                                       .map(id -> mergeSums(requireNonNull(sumsById.remove(id))))
-                                      .filter(delete -> isInPeriod(delete, minTimestamp, maxTimestamp))
+                                      .filter(
+                                          delete -> isInPeriod(delete, minTimestamp, maxTimestamp))
                                       .toList();
                               return Optional.of(deletes)
                                   .filter(_ -> ids.isEmpty() || !deletes.isEmpty());

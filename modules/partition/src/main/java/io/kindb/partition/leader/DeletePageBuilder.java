@@ -1,6 +1,5 @@
 package io.kindb.partition.leader;
 
-import io.kindb.runtime.HybridClock;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Row;
@@ -11,6 +10,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.DeleteLog;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.HybridClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

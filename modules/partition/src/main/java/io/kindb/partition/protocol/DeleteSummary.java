@@ -47,7 +47,14 @@ public record DeleteSummary(
   /** Returns the same sums with other roots, which the role {@code newRoleId} has deleted. */
   public DeleteSummary withRoots(int newRoleId, List<DeletePage.Root> newRoots) {
     return new DeleteSummary(
-        deleteId, newRoleId, newRoots, tableIds, rowCount, referenceCount, undecidedCount, wallClockMicros);
+        deleteId,
+        newRoleId,
+        newRoots,
+        tableIds,
+        rowCount,
+        referenceCount,
+        undecidedCount,
+        wallClockMicros);
   }
 
   /** {@code parts} is not empty, and belongs to one delete. */
@@ -81,6 +88,7 @@ public record DeleteSummary(
         tableIds,
         rowCount,
         referenceCount,
-        undecidedCount, wallClockMicros);
+        undecidedCount,
+        wallClockMicros);
   }
 }

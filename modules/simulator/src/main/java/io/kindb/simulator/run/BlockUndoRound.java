@@ -1,9 +1,7 @@
 package io.kindb.simulator.run;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
-import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;

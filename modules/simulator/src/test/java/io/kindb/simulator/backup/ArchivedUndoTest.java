@@ -1,18 +1,18 @@
 package io.kindb.simulator.backup;
 
-import io.kindb.simulator.cluster.SimulatedCluster;
 import static java.util.Objects.requireNonNull;
-import io.kindb.backup.archive.ObjectStore;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.backup.archive.ObjectStore;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.AdminRequest;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,7 +160,9 @@ class ArchivedUndoTest extends TwoClientTestBase {
       simulation.runFor(100);
     }
     SimulatedCluster otherCluster = SimulatedCluster.start(2, 1, 8);
-    otherCluster.getSimulation().await(otherCluster.callBackup(new BackupRequest.Start(URL, 86_400)));
+    otherCluster
+        .getSimulation()
+        .await(otherCluster.callBackup(new BackupRequest.Start(URL, 86_400)));
     ObjectStore store = cluster.getObjectStore(URL);
     ObjectStore otherStore = otherCluster.getObjectStore(URL);
     store.deleteTree("index");

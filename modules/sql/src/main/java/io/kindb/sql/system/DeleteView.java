@@ -91,9 +91,7 @@ final class DeleteView {
         .addColumn(
             "deleted_at",
             SqlType.TIMESTAMPTZ,
-            row ->
-                DateTimes.fromUnixMicros(
-                    row.delete.getTimeMicros()))
+            row -> DateTimes.fromUnixMicros(row.delete.getTimeMicros()))
         .addColumn("role_name", SqlType.TEXT, RootRow::roleName)
         .addColumn("row_count", SqlType.BIGINT, row -> row.delete.rowCount())
         .addColumn("reference_count", SqlType.BIGINT, row -> row.delete.referenceCount())

@@ -12,13 +12,11 @@ import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
-import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +83,8 @@ public final class DeleteLogHandler {
               long seconds = retentionSeconds.getAsLong();
               long start =
                   Math.max(
-                      log.getStartTimestamp(), seconds < 0 ? 0 : clock.computeExpiryTimestamp(seconds));
+                      log.getStartTimestamp(),
+                      seconds < 0 ? 0 : clock.computeExpiryTimestamp(seconds));
               return leadership.readSnapshot(storage -> summarizeDeletes(storage, start, request));
             })
         .then(leadership::confirmResponse);
