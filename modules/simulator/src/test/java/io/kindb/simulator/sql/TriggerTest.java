@@ -8,6 +8,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -223,6 +224,48 @@ class TriggerTest extends TwoClientTestBase {
     assertThat(simulation.await(calls).requireSuccess().rows()).containsExactly(List.of(1L, 2L));
     assertThat(client.query("SELECT count(*), min(id) > 1 FROM tasks"))
         .containsExactly(List.of(2L, true));
+  }
+
+  @Test
+  void triggerCannotRescueARowFromALaterAction() {
+    client.query(
+        """
+    CREATE TABLE notes (id int PRIMARY KEY, author_id int REFERENCES users ON DELETE SET NULL, task_id bigint REFERENCES tasks ON DELETE CASCADE);
+    CREATE FUNCTION detach() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.task_id := NULL; RETURN NEW; END';
+    CREATE TRIGGER detach BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION detach()""");
+    client.query(
+        "INSERT INTO tasks (id, owner_id) VALUES (1, 1); INSERT INTO notes VALUES (1, 1, 1)");
+
+    assertThat(client.awaitResult("DELETE FROM users WHERE id = 1").getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    assertThat(countRows("notes WHERE author_id = 1")).isOne();
+  }
+
+  @Test
+  @ExpectedFailure("SET NULL on a NOT NULL column refuses the delete before any trigger fires")
+  void triggerReplacesTheNullOfAnAction() {
+    client.query(
+        """
+    CREATE TABLE notes (id int PRIMARY KEY, author_id int NOT NULL REFERENCES users ON DELETE SET NULL);
+    CREATE FUNCTION reassign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.author_id := 0; RETURN NEW; END';
+    CREATE TRIGGER reassign BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION reassign()""");
+    client.query("INSERT INTO notes VALUES (1, 1)");
+
+    assertThat(client.awaitResult("DELETE FROM users WHERE id = 1").getSqlState())
+        .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  @Test
+  @ExpectedFailure("a trigger's read of the table checks the earlier rows' foreign keys")
+  void childPrecedesItsParentBesideATriggerThatReadsTheirTable() {
+    client.query(
+        """
+    CREATE TABLE notes (id int PRIMARY KEY, parent_id int REFERENCES notes);
+    CREATE FUNCTION count_notes() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM count(*) FROM notes; RETURN NEW; END';
+    CREATE TRIGGER count_notes BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION count_notes()""");
+
+    assertThat(client.awaitResult("INSERT INTO notes VALUES (1, 2), (2, NULL)").getSqlState())
+        .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -59,6 +61,7 @@ final class ActionFirings {
     return values.then(
         lastValues -> {
           if (newRow == null) {
+            checkCascadingKeys(change, lastValues);
             return fireForDelete(change.table(), lastValues);
           }
           if (!Arrays.deepEquals(lastValues, newRow.values())) {
@@ -89,6 +92,23 @@ final class ActionFirings {
     return fireBefore(firing)
         .map(table.getGeneratedValues()::recomputeValues)
         .then(values -> routines.queueAfter(firing.withResult(values)).map(_ -> values));
+  }
+
+  /**
+   * Throws if an earlier trigger has changed a reference through which the row may have been
+   * deleted.
+   */
+  private static void checkCascadingKeys(ActionChange change, @Nullable Object[] values) {
+    for (Edge edge : change.table().getParentEdges()) {
+      for (int columnId : edge.getForeignKey().childColumnIds()) {
+        if (edge.getForeignKey().onDelete() == ReferentialAction.CASCADE
+            && !Objects.deepEquals(values[columnId], change.oldRow().values()[columnId])
+            && change.updates().stream()
+                .noneMatch(update -> update.assignedColumnIds().contains(columnId))) {
+          throw createRefusal(change.table(), "changes the reference of a deleted row");
+        }
+      }
+    }
   }
 
   private Promise<Unit> fireForDelete(TableSchema table, @Nullable Object[] oldValues) {
