@@ -4,7 +4,7 @@
 
 **Cause.** Index keys were computed on the event loop, in slices of 1,024 rows whatever they cost: in the backfill, the check of each written row, the commit's request, and the leader's deletes.
 
-**Fix.** The work of a key is the size of its input, and a task does 64 kB of it. Workers do the rest, also for rewrites, imports, searches and the audit. A leader treats such a row like a read of the disk, and evaluates again.
+**Fix.** The work of a key is the size of its input, and a task does 64 kB of it. Workers do the rest, also for actions, validations, rewrites, imports, searches and the audit. Generated columns had the same fault, and a statement now evaluates them in its own context, which counts their work. A leader treats such a row like a read of the disk, and evaluates again.
 A commit that waits for a worker does not vote no when it is overdue, since its repetition would be as slow and it could never commit.
 
 | Option | Verdict |
@@ -15,6 +15,6 @@ A commit that waits for a worker does not vote no when it is overdue, since its 
 
 **Cost.** A statement with more than 64 kB of documents loses its insert plan, and the error of a later row's index expression has no `COPY` line.
 
-**Not covered.** These still compute on the loop: a SET NULL of a column in a GIN index, an `ON UPDATE` action, a search of a block's own writes, and an undo's check of a restored row.
+**Not covered.** These still compute on the loop: a SET NULL of a column in a GIN index, a search of a block's own writes, an undo's check of a restored row, and the generated columns of an import's stream and of rows that change during a rewrite.
 
 **Test.** `IndexWorkTest`, which measures a task by its allocation: 50 to 160 MB before, and at most 11 MB now.

@@ -26,7 +26,7 @@ final class ComputedKey {
     return getFunction().equals(IndexExpressions.KeyFunction.STALE);
   }
 
-  private IndexExpressions.KeyFunction getFunction() {
+  IndexExpressions.KeyFunction getFunction() {
     IndexExpressions.KeyFunction current = function;
     if (current == null) {
       current = compiler.compileKey(expressions);

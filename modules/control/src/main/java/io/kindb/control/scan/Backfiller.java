@@ -9,7 +9,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.scan.ScanTask.Cursor;
-import io.kindb.kvclient.IndexWork;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Parallel;
@@ -83,12 +82,9 @@ final class Backfiller implements PageProcessor {
             _ -> Parallel.forEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
   }
 
-  /** The stored rows bound the work of each index that has expressions. */
   private Promise<PageEntries> computeEntriesOffLoop(Page page) {
-    long work =
-        indexes.stream().filter(index -> !index.getIndex().isPlain()).count()
-            * IndexWork.sumWork(page.values(), value -> requireNonNull(value).length);
-    return IndexWork.computeResult(access.getLoop(), work, () -> computeEntries(page));
+    long computedIndexCount = indexes.stream().filter(index -> !index.getIndex().isPlain()).count();
+    return access.evaluatePage(page, computedIndexCount, () -> computeEntries(page));
   }
 
   private PageEntries computeEntries(Page page) {

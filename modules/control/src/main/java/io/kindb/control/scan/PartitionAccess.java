@@ -10,6 +10,7 @@ import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.DiskSpaceCheck;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
@@ -134,6 +135,15 @@ final class PartitionAccess {
 
   EventLoop getLoop() {
     return gateway.loop();
+  }
+
+  /**
+   * Runs {@code computation}, which evaluates {@code expressionCount} expressions for the rows of
+   * {@code page}, as {@link IndexWork}.
+   */
+  <R> Promise<R> evaluatePage(Page page, long expressionCount, Supplier<R> computation) {
+    long pageBytes = IndexWork.sumWork(page.values(), value -> value == null ? 0 : value.length);
+    return IndexWork.computeResult(gateway.loop(), expressionCount * pageBytes, computation);
   }
 
   /** Returns how much a task may read before it writes. */

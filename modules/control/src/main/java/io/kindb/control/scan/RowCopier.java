@@ -6,6 +6,7 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
@@ -49,6 +50,8 @@ final class RowCopier implements PageProcessor {
 
   private record UncheckedCopy(Row row, PutRow put) {}
 
+  private record UncheckedCopies(List<UncheckedCopy> copies, int rowCount) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RowCopier.class);
 
   /** The buffer is sorted in one turn of the event loop. */
@@ -91,7 +94,13 @@ final class RowCopier implements PageProcessor {
             page ->
                 converter
                     .drawSequenceValues(page.keys().size())
-                    .then(sequenceValues -> convertRows(page, sequenceValues))
+                    .then(
+                        sequenceValues ->
+                            access.evaluatePage(
+                                page,
+                                countWorkerExpressions(),
+                                () -> convertRows(page, sequenceValues)))
+                    .then(this::checkCopies)
                     .then(
                         converted ->
                             selectFirstConversions(page, converted.copies())
@@ -115,7 +124,16 @@ final class RowCopier implements PageProcessor {
         batch -> access.insertAbsentRows(batch, this::checkSameSource));
   }
 
-  private Promise<PageCopies> convertRows(Page page, List<List<Long>> sequenceValues) {
+  /** An expression that is not repeatable may use the event loop's random generator. */
+  private int countWorkerExpressions() {
+    RowConversion conversion = work.conversion();
+    return conversion != null
+            && conversion.assignments().stream().allMatch(RowConversion.Assignment::repeatable)
+        ? conversion.assignments().size()
+        : 0;
+  }
+
+  private UncheckedCopies convertRows(Page page, List<List<Long>> sequenceValues) {
     var copies = new ArrayList<UncheckedCopy>();
     long sizeBytes = 0;
     int index = 0;
@@ -131,10 +149,14 @@ final class RowCopier implements PageProcessor {
         handleViolation(violation);
       }
     }
-    var checked = new PageCopies(new ArrayList<>(), index);
+    return new UncheckedCopies(copies, index);
+  }
+
+  private Promise<PageCopies> checkCopies(UncheckedCopies unchecked) {
+    var checked = new PageCopies(new ArrayList<>(), unchecked.rowCount);
     return IndexWork.forEach(
             access.getLoop(),
-            copies,
+            unchecked.copies,
             copy -> target.estimateKeyWork(copy.row),
             this::findIndexViolation,
             (copy, violation) ->

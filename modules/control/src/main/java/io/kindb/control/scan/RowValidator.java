@@ -9,6 +9,7 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.RowEvaluator;
 import java.time.ZoneId;
@@ -23,11 +24,13 @@ final class RowValidator implements PageProcessor {
   private final PartitionAccess access;
   private final TableSchema table;
   private final Consumer<Row> rowCheck;
+  private final int checkCount;
 
   RowValidator(
       PartitionAccess access, TableSchema table, Work.ValidateRows work, RowEvaluator evaluator) {
     this.access = access;
     this.table = table;
+    checkCount = work.checks().size();
     rowCheck = createZonedRowCheck(table, work, evaluator);
   }
 
@@ -78,16 +81,16 @@ final class RowValidator implements PageProcessor {
   public Promise<Optional<Cursor>> processPage(Cursor cursor) {
     return access
         .scanRows(table.getId(), cursor)
-        .map(
-            page -> {
-              for (int index = 0; index < page.keys().size(); index++) {
-                rowCheck.accept(
-                    table
-                        .getRowCodec()
-                        .decodeRow(
-                            page.keys().get(index), requireNonNull(page.values().get(index))));
-              }
-              return PartitionAccess.findNextCursor(page);
-            });
+        .then(page -> access.evaluatePage(page, checkCount, () -> checkRows(page)));
+  }
+
+  private Optional<Cursor> checkRows(Page page) {
+    for (int index = 0; index < page.keys().size(); index++) {
+      rowCheck.accept(
+          table
+              .getRowCodec()
+              .decodeRow(page.keys().get(index), requireNonNull(page.values().get(index))));
+    }
+    return PartitionAccess.findNextCursor(page);
   }
 }

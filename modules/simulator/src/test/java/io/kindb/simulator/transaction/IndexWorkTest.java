@@ -7,6 +7,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,11 +22,12 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class IndexWorkTest extends TwoClientTestBase {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final long MAX_TASK_BYTES = 24 << 20;
   private static final String CREATE_INDEX =
       "CREATE INDEX ON documents USING gin (workspace_id, to_tsvector('english', body))";
   private static final String MATCHES =
       "documents WHERE workspace_id = 1 AND to_tsvector('english', body) @@ ";
+
+  private long maxTaskBytes = 24 << 20;
 
   @BeforeEach
   void createTables() {
@@ -34,7 +36,7 @@ class IndexWorkTest extends TwoClientTestBase {
         CREATE TABLE workspaces (id int PRIMARY KEY);
         CREATE TABLE folders (id int PRIMARY KEY, workspace_id int REFERENCES workspaces ON DELETE CASCADE);
         CREATE TABLE documents (id int PRIMARY KEY, workspace_id int, rank int,
-          folder_id int REFERENCES folders ON DELETE CASCADE, body text);
+          folder_id int REFERENCES folders ON DELETE CASCADE ON UPDATE CASCADE, body text);
         INSERT INTO workspaces VALUES (1);
         INSERT INTO folders VALUES (1, 1);
         INSERT INTO documents SELECT id, 1, 0, 1, repeat('an ox ran up ', 50000) || id FROM generate_series(1, 2) id""");
@@ -67,6 +69,8 @@ class IndexWorkTest extends TwoClientTestBase {
           DELETE FROM folders WHERE id = 1 # 0 # 0
           DELETE FROM workspaces WHERE id = 1 # 0 # 0
           ALTER TABLE documents ALTER rank TYPE text # 2 # 0
+          ALTER TABLE documents ADD CHECK (length(to_tsvector('english', body)) > 0) # 2 # 0
+          UPDATE folders SET id = 2 # 2 # 0
           """)
   void statementComputesTermsOnWorkers(String sql, int expectedRowCount, int expectedNewCount) {
     client.query(CREATE_INDEX);
@@ -75,6 +79,36 @@ class IndexWorkTest extends TwoClientTestBase {
 
     assertThat(countRows(MATCHES + "'ox'")).isEqualTo(expectedRowCount);
     assertThat(countRows(MATCHES + "'new'")).isEqualTo(expectedNewCount);
+  }
+
+  @Test
+  void generatedColumnIsComputedOnWorkers() {
+    // A LongCall takes its first million steps on the event loop, so the input must be larger.
+    maxTaskBytes *= 3;
+    runWithinTaskLimit(
+        "ALTER TABLE documents ADD words tsvector GENERATED ALWAYS AS (to_tsvector('english', repeat(body, 4))) STORED");
+    runWithinTaskLimit(
+        "INSERT INTO documents SELECT 3, 1, 0, 1, body || ' new' FROM documents WHERE id = 1");
+    runWithinTaskLimit("UPDATE documents SET body = body || ' new' WHERE id = 2");
+    runWithinTaskLimit(
+        "INSERT INTO documents VALUES (1) ON CONFLICT (id) DO UPDATE SET body = documents.body || ' old'");
+
+    assertThat(
+            client.query(
+                "SELECT id, words @@ 'ox & new', words @@ 'ox & old' FROM documents ORDER BY id"))
+        .hasToString("[[1, false, true], [2, true, false], [3, true, false]]");
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a SET NULL step computes the old and the new terms of its row on the event loop")
+  void setNullOfAnIndexedColumnComputesTermsOnWorkers() {
+    client.query("CREATE TABLE ranks (id int PRIMARY KEY); INSERT INTO ranks VALUES (0)");
+    client.query(
+        "ALTER TABLE documents ADD FOREIGN KEY (rank) REFERENCES ranks ON DELETE SET NULL");
+    client.query("CREATE INDEX ON documents USING gin (rank, to_tsvector('english', body))");
+
+    runWithinTaskLimit("DELETE FROM ranks");
   }
 
   @Test
@@ -141,7 +175,7 @@ class IndexWorkTest extends TwoClientTestBase {
     result.getValue().requireSuccess();
     assertThat(observer.maxTaskBytes)
         .as("the bytes of one task of %s", sql)
-        .isLessThan(MAX_TASK_BYTES);
+        .isLessThan(maxTaskBytes);
   }
 
   private long countBlockingWork() {

@@ -7,6 +7,7 @@ import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundGeneration;
 import io.kindb.sql.expression.BuiltinFunctions;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
@@ -29,7 +30,7 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
   /** Implements {@link IndexExpressions.Compiler}. */
   public static IndexExpressions.KeyFunction compileKey(IndexExpressions expressions) {
     if (expressions.keys().getFirst().columnId() == IndexExpressions.GENERATED_VALUE) {
-      return new BoundIndex(List.of(GeneratedColumns.bindValue(expressions)), BoundConstant.TRUE);
+      return new BoundGeneration(GeneratedColumns.bindValue(expressions));
     }
     if (expressions.isInverted()) {
       return InvertedKeys.compileKey(expressions, bind(FUNCTIONS, expressions, 0));

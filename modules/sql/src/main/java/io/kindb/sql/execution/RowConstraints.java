@@ -5,6 +5,7 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundGeneration;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowErrors;
@@ -30,10 +31,11 @@ public record RowConstraints(
   public record Check(CheckConstraint constraint, BoundExpression condition) {}
 
   /**
-   * Returns the rows of {@code source}, each validated. A CHECK may make a long call, which waits.
+   * Returns the rows of {@code source}, each validated. A CHECK or a generated column may make a
+   * long call, which waits.
    */
   RowSource validateRows(Frame frame, RowSource source) {
-    return checks.isEmpty()
+    return checks.isEmpty() && table.getGeneratedValues().isEmpty()
         ? source.mapRows(row -> validateRow(frame, row))
         : source.mapBatches(batch -> frame.evaluateRows(batch, row -> validateRow(frame, row)));
   }
@@ -43,7 +45,12 @@ public record RowConstraints(
    * first constraint that they violate.
    */
   @Nullable Object[] validateRow(Frame frame, @Nullable Object[] values) {
-    table.getGeneratedValues().fillValues(values);
+    if (!table.getGeneratedValues().isEmpty()) {
+      table
+          .getGeneratedValues()
+          .fillValues(
+              values, function -> ((BoundGeneration) function).value().evaluate(values, frame));
+    }
     List<Column> columns = table.getTable().columns();
     for (int columnId = 0; columnId < values.length; columnId++) {
       Column column = columns.get(columnId);
@@ -71,7 +78,7 @@ public record RowConstraints(
             test.evaluate(values, frame);
           }
         });
-    return validateRow(frame, table.getGeneratedValues().recomputeValues(values));
+    return validateRow(frame, table.getGeneratedValues().clearValues(values));
   }
 
   private @Nullable Object evaluateCheck(Check check, @Nullable Object[] values, Frame frame) {

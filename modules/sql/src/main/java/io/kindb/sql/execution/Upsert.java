@@ -200,10 +200,13 @@ public record Upsert(
     return frame
         .evaluateRows(
             Collections.singletonList(combined),
-            row ->
-                update.condition.isSatisfied(row, frame)
-                    ? frame.evaluateAll(update.newValues, row)
-                    : null)
+            row -> {
+              if (!update.condition.isSatisfied(row, frame)) {
+                return null;
+              }
+              @Nullable Object[] values = frame.evaluateAll(update.newValues, row);
+              return triggers == null ? constraints.validateRow(frame, values) : values;
+            })
         .then(
             updatedRows -> {
               if (triggers != null) {
@@ -216,10 +219,7 @@ public record Upsert(
                 frame
                     .getRowWrites()
                     .updateRow(
-                        constraints.table(),
-                        existing,
-                        constraints.validateRow(frame, values),
-                        constraints.assignedColumnIds());
+                        constraints.table(), existing, values, constraints.assignedColumnIds());
                 written.add(values);
               }
               return Promise.done();

@@ -7,6 +7,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.Step;
 import io.kindb.runtime.Bytes;
@@ -321,13 +322,23 @@ public final class WriteApplier {
                     action ->
                         findChildren(reader, action)
                             .map(children -> addOutcomes(action, children, outcomes))))
-        .map(
+        .then(
             _ -> {
               scope.keys().throwIfCancelled();
-              wave = outcomes.values().stream().map(this::createWrite).toList();
+              var uncheckedPuts = new ArrayList<RowWrite.Put>(0);
+              wave =
+                  outcomes.values().stream()
+                      .map(outcome -> createWrite(outcome, uncheckedPuts))
+                      .toList();
               depth++;
-              return !wave.isEmpty();
-            });
+              return IndexWork.forEach(
+                  buffer.getLoop(),
+                  uncheckedPuts,
+                  RowWrite.Put::estimateKeyWork,
+                  RowWrite.Put::checkIndexValues,
+                  (_, _) -> {});
+            })
+        .map(_ -> !wave.isEmpty());
   }
 
   private Promise<Unit> recordWave(List<Action> actions) {
@@ -448,7 +459,7 @@ public final class WriteApplier {
     return updateActions;
   }
 
-  private RowWrite createWrite(Outcome outcome) {
+  private RowWrite createWrite(Outcome outcome, List<RowWrite.Put> uncheckedPuts) {
     // The row may have got a reference after the action on that edge had searched its children.
     if (buffer.findChange(outcome.row.key()) == null
         && outcome.actions.size() < references.countActions(outcome.table, outcome.row)) {
@@ -469,6 +480,8 @@ public final class WriteApplier {
       return RowWrite.createSetNull(outcome.table, outcome.row, outcome.values, scope.random());
     }
     scope.errors().checkActionResult(outcome.table.getTable(), outcome.values);
-    return RowWrite.createPut(outcome.table, outcome.row, outcome.values, scope.random());
+    uncheckedPuts.add(
+        RowWrite.createUncheckedPut(outcome.table, outcome.row, outcome.values, scope.random()));
+    return uncheckedPuts.getLast();
   }
 }
