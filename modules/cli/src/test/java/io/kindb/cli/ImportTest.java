@@ -225,9 +225,16 @@ class ImportTest {
     var restored = new TestCluster(backupDirectory.resolve("restored"));
     try {
       restored.restore(1, "--from", "file://" + archive);
-      assertSuccess(
-          TestCluster.runCommand(
-              "import", "abort", "--host", restored.getAddress(0), "--database", databaseName));
+      assertThat(
+              assertSuccess(
+                  TestCluster.runCommand(
+                      "import",
+                      "abort",
+                      "--host",
+                      restored.getAddress(0),
+                      "--database",
+                      databaseName)))
+          .contains(queryLines(source, "SELECT pubname FROM pg_publication").getFirst());
     } finally {
       restored.stop();
     }
@@ -425,6 +432,272 @@ class ImportTest {
   }
 
   @Test
+  void resumesAfterTheCorrectionOfAnOrphan() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents);
+        SET session_replication_role = replica;
+        INSERT INTO children VALUES (1, 7), (2, NULL)""");
+    assertFailure(startImport(), "children_parent_id_fkey");
+    execute(source, "DELETE FROM children WHERE id = 1");
+
+    assertSuccess(startImport());
+
+    assertFinishWithEqualTables("parents", "children");
+  }
+
+  @Test
+  void finishWaitsForGeneratedValuesToBeEqual() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE names (id int PRIMARY KEY, name text, folded text GENERATED ALWAYS AS (lower(name)) STORED);
+        INSERT INTO names VALUES (1, 'Ann')""");
+    assertSuccess(startImport());
+    // The source's locale is C, which maps only ASCII letters.
+    execute(source, "INSERT INTO names VALUES (2, 'Émile')");
+
+    assertFailure(runImportCommand(0, "verify"), "public.names: 2 rows", "generated columns");
+    assertFailure(runImportCommand(0, "finish"), "public.names: 2 rows", "keeps following");
+
+    execute(source, "UPDATE names SET name = 'Emile' WHERE id = 2");
+    assertFinishWithEqualTables("names");
+  }
+
+  @Test
+  void finishWaitsForConstraintsThatOnlyTheSourceSatisfies() throws Exception {
+    execute(
+        source,
+        """
+        CREATE EXTENSION citext;
+        CREATE DOMAIN code AS text CHECK (VALUE = lower(VALUE));
+        CREATE TABLE users (email citext PRIMARY KEY, code code, name text CHECK (name = lower(name)), kind text CHECK (kind IN ('a', 'b')),
+          data jsonb CHECK (data ? 'a' OR data ->> 'b' ~ '^x'), alias citext CHECK (alias = email));
+        CREATE TABLE comments (id int PRIMARY KEY, author citext REFERENCES users ON DELETE CASCADE);
+        INSERT INTO users VALUES ('Ann'); INSERT INTO comments VALUES (1, 'Ann'), (2, NULL)""");
+    assertSuccess(startImport("--skip-unsupported"));
+    execute(
+        source,
+        """
+        INSERT INTO comments VALUES (3, 'ann'); INSERT INTO users VALUES ('Bob', 'É', 'Ö', 'a', '{"a": 1}', 'BOB')""");
+
+    assertFailure(
+        runImportCommand(0, "finish"),
+        "(ann) violates the constraint public.comments.comments_author_fkey",
+        "(É) violates the constraint public.users.code_check",
+        "(Ö) violates the constraint public.users.users_name_check");
+
+    execute(
+        source,
+        "UPDATE comments SET author = 'Ann' WHERE id = 3; DELETE FROM users WHERE email = 'Bob'");
+    assertFinishWithEqualTables("users", "comments");
+  }
+
+  @Test
+  void checksADeferrableKeyOnlyForWholeTransactions() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE tasks (id int PRIMARY KEY, position int UNIQUE DEFERRABLE);
+        INSERT INTO tasks SELECT i, CASE WHEN i > 2 THEN i END FROM generate_series(1, 11000) i""");
+    assertSuccess(startImport());
+    execute(source, "UPDATE tasks SET position = position + 1");
+    assertSuccess(runImportCommand(0, "verify"));
+    execute(source, "SET session_replication_role = replica; INSERT INTO tasks VALUES (0, 5)");
+
+    assertFailure(
+        runImportCommand(0, "finish"),
+        "(5) violates the constraint public.tasks.tasks_position_key");
+
+    execute(source, "DELETE FROM tasks WHERE id = 0");
+    assertFinishWithEqualTables("tasks");
+    cluster.assertClean();
+  }
+
+  @Test
+  void keepsFollowingIfTheReverseSlotCannotBeCreated() throws Exception {
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY)");
+    assertSuccess(startImport());
+    cluster.execute("SELECT pg_create_logical_replication_slot('taken', 'pgoutput')");
+    assertFailure(runImportCommand(0, "finish", "--reverse-slot", "taken"), "already exists");
+    cluster.execute("SELECT pg_drop_replication_slot('taken')");
+    execute(source, "INSERT INTO items VALUES (1)");
+
+    assertSuccess(runImportCommand(0, "finish", "--reverse-slot", "fallback"));
+
+    try (Connection target = connectToTarget(0)) {
+      assertEqualTables(target, source, List.of("items"));
+      assertThat(queryLines(target, "SELECT pubname FROM pg_publication"))
+          .containsExactly("fallback");
+      execute(target, "SELECT pg_drop_replication_slot('fallback')");
+      execute(target, "DROP PUBLICATION fallback");
+    }
+  }
+
+  @Test
+  void requestOfAnEndedFinishDrainsNothing() throws Exception {
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY)");
+    assertSuccess(startImport());
+    try (Connection target = connectToControlTables()) {
+      execute(target, "INSERT INTO kindb_import.requests VALUES (1, 'FINISH', NULL, '')");
+      waitUntil(
+          () ->
+              queryLines(target, "SELECT 1 FROM kindb_import.requests WHERE succeeded IS NULL")
+                  .isEmpty());
+    }
+    execute(source, "INSERT INTO items VALUES (1)");
+
+    assertFinishWithEqualTables("items");
+  }
+
+  @Test
+  void finishAfterAnEarlierDrainComparesAllRows() throws Exception {
+    execute(source, "CREATE TABLE items (id serial PRIMARY KEY); INSERT INTO items DEFAULT VALUES");
+    assertSuccess(startImport());
+    try (Connection target = connectToControlTables()) {
+      // The request of release 0.4.0, which a node serves without its command.
+      execute(target, "INSERT INTO kindb_import.requests VALUES (1, 'FINISH')");
+      waitUntil(
+          () ->
+              queryLines(target, "SELECT 1 FROM kindb_import.settings WHERE final_warning IS NULL")
+                  .isEmpty());
+    }
+    execute(source, "INSERT INTO items DEFAULT VALUES");
+
+    assertFailure(runImportCommand(0, "finish"), "public.items: 2 rows", "kindb import abort");
+
+    execute(source, "DELETE FROM items WHERE id = 2");
+    assertFinishWithEqualTables("items");
+    try (Connection target = connectToTarget(0)) {
+      assertThat(queryLines(target, "SELECT nextval('items_id_seq')")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void refusesARestoredSourceEvenAfterItsWalHasGrown() throws Exception {
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY)");
+    assertSuccess(startImport());
+    source.close();
+    POSTGRES.saveFiles();
+    POSTGRES.startServer();
+    try (Connection connection = connectToSource();
+        Connection target = connectToTarget(0)) {
+      execute(connection, "INSERT INTO items SELECT generate_series(1, 5000)");
+      waitUntil(() -> !queryLines(target, "SELECT 1 FROM items WHERE id = 5000").isEmpty());
+    }
+    POSTGRES.restoreFiles();
+    POSTGRES.startServer();
+    source = connectToSource();
+    assertFailure(runImportCommand(0, "finish"), "restored to an earlier state");
+
+    execute(
+        source,
+        "INSERT INTO items VALUES (0); SELECT pg_logical_emit_message(true, 'filler', repeat('x', 2000000))");
+    assertSuccess(startImport());
+
+    assertFailure(runImportCommand(0, "finish"), "public.items: 1 rows");
+    assertSuccess(runImportCommand(0, "abort"));
+  }
+
+  @Test
+  void followsWhileVerifyWaitsForAnOpenTransaction() throws Exception {
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY)");
+    assertSuccess(startImport());
+    execute(
+        source,
+        "SELECT pg_create_physical_replication_slot('filler' || i) FROM generate_series(2, current_setting('max_replication_slots')::int) i");
+    assertFailure(runImportCommand(0, "verify"), "all replication slots are in use");
+    execute(
+        source,
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_type = 'physical'");
+    try (Connection writer = connectToSource();
+        Connection target = connectToTarget(0)) {
+      execute(writer, "BEGIN; INSERT INTO items VALUES (1)");
+      var verification = new FutureTask<>(() -> runImportCommand(0, "verify"));
+      Thread.ofVirtual().start(verification);
+      waitUntil(() -> !queryLines(source, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+
+      execute(source, "INSERT INTO items VALUES (2)");
+
+      waitUntil(() -> !queryLines(target, "TABLE items").isEmpty());
+      execute(writer, "COMMIT");
+      assertThat(assertSuccess(verification.get())).contains("All 2 rows");
+    }
+    assertFinishWithEqualTables("items");
+  }
+
+  @Test
+  void followsAChangeOfTheReplicaIdentityIndex() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE items (a int NOT NULL UNIQUE, b int NOT NULL UNIQUE, price int);
+        ALTER TABLE items REPLICA IDENTITY USING INDEX items_a_key;
+        INSERT INTO items VALUES (1, 2), (2, 1)""");
+    assertSuccess(startImport());
+
+    execute(
+        source,
+        """
+        UPDATE items SET price = 5 WHERE a = 1;
+        ALTER TABLE items REPLICA IDENTITY USING INDEX items_b_key;
+        DELETE FROM items WHERE b = 1""");
+
+    assertFinishWithEqualTables("items");
+  }
+
+  @Test
+  void listsWhatNeedsAnOmittedTableOrAsciiCaseMapping() throws Exception {
+    execute(
+        source,
+        """
+        CREATE FUNCTION get_start() RETURNS int LANGUAGE sql AS 'SELECT 10';
+        CREATE DOMAIN amount AS int DEFAULT get_start();
+        CREATE TABLE keyless (id serial, number int GENERATED ALWAYS AS IDENTITY UNIQUE);
+        CREATE TABLE items (id int PRIMARY KEY DEFAULT nextval('keyless_id_seq'), amount amount, number int REFERENCES keyless (number),
+          copy int DEFAULT nextval('keyless_number_seq'), name text COLLATE "C" UNIQUE CHECK (name <> ''));
+        CREATE UNIQUE INDEX folded_name ON items (lower(name))""");
+    assertFailure(
+        startImport(),
+        "4 problems",
+        "public.keyless cannot be followed",
+        "ADD CONSTRAINT items_number_fkey",
+        "ALTER copy SET DEFAULT",
+        "case mapping under the collation \"C\" in index public.folded_name");
+
+    assertSuccess(startImport("--skip-unsupported"));
+    assertSuccess(runImportCommand(0, "finish"));
+
+    try (Connection target = connectToTarget(0)) {
+      execute(target, "INSERT INTO items DEFAULT VALUES");
+      assertThat(queryLines(target, "SELECT id, amount FROM items")).containsExactly("1\t10");
+    }
+  }
+
+  @Test
+  void checkFindsAPartlyNullMatchFullReference() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE parents (a int, b int, PRIMARY KEY (a, b));
+        CREATE TABLE children (id int PRIMARY KEY, a int, b int, FOREIGN KEY (a, b) REFERENCES parents MATCH FULL)""");
+    assertSuccess(startImport());
+    execute(
+        source,
+        "SET session_replication_role = replica; INSERT INTO children VALUES (1, 1, NULL), (2, NULL, NULL)");
+    assertSuccess(runImportCommand(0, "verify"));
+
+    assertFailure(
+        TestCluster.runCommand("check", "--host", cluster.getAddress(0)),
+        "(a, b)=(1, null) is partly NULL",
+        "found 1 violations");
+
+    assertSuccess(runImportCommand(0, "abort"));
+  }
+
+  @Test
   void refusesABulkCopyWithoutTheLockAndAMalformedUrl() throws Exception {
     try (Connection target = connectToTarget(0)) {
       execute(target, "CREATE TABLE items (id int PRIMARY KEY); SET kindb.copy_bulk_chunk = 1");
@@ -452,6 +725,19 @@ class ImportTest {
         return index;
       }
     }
+  }
+
+  private void assertFinishWithEqualTables(String... tableNames) throws Exception {
+    assertSuccess(runImportCommand(0, "finish"));
+    try (Connection target = connectToTarget(0)) {
+      assertEqualTables(target, source, List.of(tableNames));
+    }
+  }
+
+  private Connection connectToControlTables() throws SQLException {
+    Connection connection = connectToTarget(0);
+    execute(connection, "SET kindb.lock_token = 'control'");
+    return connection;
   }
 
   private void assertTargetIsEmpty() throws Exception {

@@ -1,7 +1,13 @@
 package io.kindb.kvclient;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.DatabaseLock;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.Write;
 import java.util.Set;
 
@@ -21,7 +27,8 @@ public final class DiskSpaceCheck {
     for (CommitRequest.Participant participant : request.getParticipants()) {
       for (int nodeId : view.getReplicaNodeIds(participant.partitionId())) {
         if (fullNodeIds.contains(nodeId)
-            && participant.writes().stream().anyMatch(DiskSpaceCheck::storesData)) {
+            && participant.writes().stream()
+                .anyMatch(write -> storesData(write) && !isControlRow(view, write))) {
           throw new SqlException(
                   SqlState.DISK_FULL,
                   "could not write to partition %d: the disk of node %d is full"
@@ -31,6 +38,22 @@ public final class DiskSpaceCheck {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether {@code write} stores one of the few rows that are needed to free space: an
+   * internal one, such as the outcome of a block with DDL, or the state of a load.
+   */
+  private static boolean isControlRow(ClusterView view, Write write) {
+    int relationId = Keys.getRelationId(write.key());
+    Schema schema = view.getSchemas().findLatestSchema();
+    TableSchema table = schema == null ? null : schema.findTable(relationId);
+    if (schema == null || table == null) {
+      return relationId < Catalog.INITIAL.nextId();
+    }
+    NamespaceKey namespace = table.getTable().namespace();
+    return namespace.schemaName().equals(DatabaseLock.CONTROL_SCHEMA)
+        && DatabaseLock.findLock(schema.getCatalog(), namespace.databaseId()).isPresent();
   }
 
   private static boolean storesData(Write write) {

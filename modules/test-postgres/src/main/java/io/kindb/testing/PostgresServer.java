@@ -30,6 +30,10 @@ public class PostgresServer implements BeforeAllCallback, AfterAllCallback {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
+    startServer();
+  }
+
+  public void startServer() throws IOException, InterruptedException {
     runPeerScript(
         "start --standbys 0 --shared-buffers 64MB --set fsync=off --set wal_level=logical --set wal_retrieve_retry_interval=200ms --port "
             + port);
@@ -39,6 +43,24 @@ public class PostgresServer implements BeforeAllCallback, AfterAllCallback {
   public void afterAll(ExtensionContext context) throws IOException, InterruptedException {
     runPeerScript("stop");
     runCommand(List.of("rm", "-r", requireNonNull(directory).toString()));
+  }
+
+  /** Stops the server, and copies its files for {@link #restoreFiles}. */
+  public void saveFiles() throws IOException, InterruptedException {
+    copyFiles("server0", "saved");
+  }
+
+  /** Stops the server, and replaces its files with the saved ones. */
+  public void restoreFiles() throws IOException, InterruptedException {
+    copyFiles("saved", "server0");
+  }
+
+  private void copyFiles(String sourceName, String targetName)
+      throws IOException, InterruptedException {
+    runPeerScript("stop");
+    String targetPath = requireNonNull(directory).resolve(targetName).toString();
+    runCommand(List.of("rm", "-rf", targetPath));
+    runCommand(List.of("cp", "-a", directory.resolve(sourceName).toString(), targetPath));
   }
 
   public int getPort() {

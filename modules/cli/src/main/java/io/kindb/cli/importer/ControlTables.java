@@ -1,6 +1,7 @@
 package io.kindb.cli.importer;
 
 import io.kindb.catalog.DatabaseLock;
+import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.LockSession;
 import io.kindb.cli.client.SqlSession;
 import java.sql.Connection;
@@ -41,7 +42,12 @@ record ControlTables(SqlSession session) implements AutoCloseable {
    * @param jobCount 0 for the default
    * @param clusterId that of the first node which ran the import, or 0
    */
-  record ImportSettings(String slotName, Optional<SourceSlot> slot, int jobCount, long clusterId) {}
+  record ImportSettings(String slotName, Optional<SourceSlot> slot, int jobCount, long clusterId) {
+    static CommandException createRestoredError() {
+      return new CommandException(
+          "this cluster was restored from a backup, and the source's slot belongs to the original");
+    }
+  }
 
   /**
    * The transactions that committed below {@code lsn} are applied, and the first {@code
@@ -55,7 +61,11 @@ record ControlTables(SqlSession session) implements AutoCloseable {
     ABORT
   }
 
-  record Request(long id, Action action) {}
+  /**
+   * @param reverseSlotName for {@link Action#FINISH}: the name, or "" for none. Otherwise null, as
+   *     it is in a request of release 0.4.0. The column {@code reply} holds it until the answer
+   */
+  record Request(long id, Action action, @Nullable String reverseSlotName) {}
 
   record Reply(boolean succeeded, String text) {}
 
@@ -197,6 +207,32 @@ record ControlTables(SqlSession session) implements AutoCloseable {
         table.oid());
   }
 
+  /**
+   * Returns the start time of the source's server process whose rows the tables are known to have.
+   */
+  Optional<String> findVerifiedStartTime() throws SQLException {
+    try {
+      return session
+          .queryStrings("SELECT start_time FROM kindb_import.verified_source WHERE id = 1")
+          .stream()
+          .findFirst();
+    } catch (SQLException exception) {
+      if (SqlSession.isUndefinedTable(exception)) {
+        return Optional.empty();
+      }
+      throw exception;
+    }
+  }
+
+  /** Needs the lock, because an import of release 0.4.0 lacks the table. */
+  void setVerifiedStartTime(String startTime) throws SQLException {
+    session.execute(
+        "CREATE TABLE IF NOT EXISTS kindb_import.verified_source (id int PRIMARY KEY, start_time text)");
+    session.updateRows(
+        "INSERT INTO kindb_import.verified_source VALUES (1, ?) ON CONFLICT (id) DO UPDATE SET start_time = excluded.start_time",
+        startTime);
+  }
+
   Optional<Position> findPosition() throws SQLException {
     return session
         .queryRows(
@@ -213,15 +249,29 @@ record ControlTables(SqlSession session) implements AutoCloseable {
 
   void insertRequest(Request request) throws SQLException {
     session.updateRows(
-        "INSERT INTO kindb_import.requests VALUES (?, ?) ON CONFLICT DO NOTHING",
+        "INSERT INTO kindb_import.requests VALUES (?, ?, NULL, ?) ON CONFLICT DO NOTHING",
         request.id,
-        request.action.name());
+        request.action.name(),
+        request.reverseSlotName);
+  }
+
+  /** Shows, until this session ends, that a command waits for {@code request}. */
+  void holdRequest(Request request) throws SQLException {
+    session.updateRows("SELECT pg_advisory_lock(?)", request.id);
+  }
+
+  /** Returns whether the command that held {@code request} has ended. */
+  boolean isAbandoned(Request request) throws SQLException {
+    return request.reverseSlotName != null
+        && session
+            .queryRows("SELECT pg_try_advisory_xact_lock(?)", row -> row.getBoolean(1), request.id)
+            .getFirst();
   }
 
   List<Request> listOpenRequests() throws SQLException {
     return session.queryRows(
-        "SELECT id, action FROM kindb_import.requests WHERE queue = 1 AND succeeded IS NULL",
-        row -> new Request(row.getLong(1), Action.valueOf(row.getString(2))));
+        "SELECT id, action, reply FROM kindb_import.requests WHERE queue = 1 AND succeeded IS NULL",
+        row -> new Request(row.getLong(1), Action.valueOf(row.getString(2)), row.getString(3)));
   }
 
   void setReply(Request request, Reply reply) throws SQLException {
@@ -229,6 +279,15 @@ record ControlTables(SqlSession session) implements AutoCloseable {
         "UPDATE kindb_import.requests SET succeeded = ?, reply = ? WHERE queue = 1 AND id = ?",
         reply.succeeded,
         reply.text,
+        request.id);
+  }
+
+  /** Nothing that the source commits after this is imported. */
+  void recordDrain(Request request) throws SQLException {
+    session.updateRows(
+        """
+        WITH answer AS (UPDATE kindb_import.requests SET succeeded = true, reply = '' WHERE queue = 1 AND id = ?)
+        UPDATE kindb_import.status SET phase = 'DRAINED', detail = '', error = NULL WHERE id = 1""",
         request.id);
   }
 

@@ -76,10 +76,10 @@ final class EditQueue {
     sizeBytes += editBytes;
     if (entries.size() >= MAX_BATCH_EDIT_COUNT || sizeBytes >= applier.getMaxBatchBytes()) {
       if (completeCount == 0) {
-        completeCount = entries.size();
-        completePosition = position;
+        commitAllEdits();
+      } else {
+        commitCompleteTransactions();
       }
-      commitCompleteTransactions();
     }
   }
 
@@ -101,6 +101,15 @@ final class EditQueue {
       batch.clear();
       completeCount = 0;
     }
+  }
+
+  /** Also commits the edits of an incomplete transaction. */
+  void commitAllEdits() throws SQLException, InterruptedException {
+    if (completeCount < entries.size()) {
+      completeCount = entries.size();
+      completePosition = entries.getLast().position;
+    }
+    commitCompleteTransactions();
   }
 
   /** Divides {@code batch} if the rows that it replaces are too large for one commit. */

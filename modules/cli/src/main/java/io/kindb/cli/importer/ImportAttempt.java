@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.TableSchema;
-import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 
 /**
@@ -23,9 +20,6 @@ import java.util.stream.Collectors;
  * resumes.
  */
 final class ImportAttempt {
-  /** A write in this time after the drain shows that the source's clients have not stopped. */
-  private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
-
   private final ImportRun run;
   private final TargetDatabase target;
   private final ControlTables control;
@@ -44,7 +38,7 @@ final class ImportAttempt {
       control
           .readSettings()
           .slot()
-          .orElseThrow(ImportAttempt::createRestoredError)
+          .orElseThrow(ControlTables.ImportSettings::createRestoredError)
           .url()
           .openSession()
           .close();
@@ -56,26 +50,28 @@ final class ImportAttempt {
     Optional<SourceSlot> ownSlot = settings.slot().filter(_ -> settings.clusterId() == clusterId);
     ImportStatus.Phase phase = control.readStatus().phase();
     if (!phase.isFinal()) {
-
-      if (!aborts) {
+      if (aborts) {
+        control.setPhase(ImportStatus.Phase.ABORTED);
+      } else {
+        ReverseSlot.dropSlots(control.session());
         try (var source =
-            new ImportSource(ownSlot.orElseThrow(ImportAttempt::createRestoredError), control)) {
-          importRows(source, phase, settings.jobCount());
+            new ImportSource(
+                ownSlot.orElseThrow(ControlTables.ImportSettings::createRestoredError), control)) {
+          control.recordDrain(importRows(source, phase, settings.jobCount()));
         }
       }
-      control.setPhase(aborts ? ImportStatus.Phase.ABORTED : ImportStatus.Phase.DRAINED);
     }
-    String warning = ownSlot.isPresent() ? ownSlot.get().dropFromSource() : "";
+    String warning =
+        ownSlot.isPresent()
+            ? ownSlot.get().dropFromSource()
+            : SourceSlot.formatCleanupWarning(
+                settings.slotName(),
+                "This cluster was restored from a backup, so it leaves the slot to the original. If that is gone, drop the slot.");
     boolean isDrained = control.readStatus().phase() == ImportStatus.Phase.DRAINED;
     control.session().execute("BEGIN");
     control.recordHandover(warning);
     control.getLock().replaceLock(DatabaseLock.CONTROL_TOKEN, isDrained);
     control.session().execute("COMMIT");
-  }
-
-  private static CommandException createRestoredError() {
-    return new CommandException(
-        "this cluster was restored from a backup, and the source's slot belongs to the original");
   }
 
   /** Fences all earlier writes whose outcome is unknown. */
@@ -84,7 +80,9 @@ final class ImportAttempt {
     control.getLock().replaceLock(token, allowsReads);
   }
 
-  private void importRows(ImportSource source, ImportStatus.Phase phase, int jobCount)
+  /** Returns the request that has drained the source. */
+  private ControlTables.Request importRows(
+      ImportSource source, ImportStatus.Phase phase, int jobCount)
       throws SQLException, InterruptedException {
     if (phase == ImportStatus.Phase.COPYING) {
       copyTables(source, jobCount);
@@ -93,15 +91,15 @@ final class ImportAttempt {
     }
     try (var follower = new SourceFollower(source, target, control, token, run.getLag())) {
       if (phase != ImportStatus.Phase.FOLLOWING) {
-        run.setDetail("applying the changes between the tables' snapshots");
-        follower.followUntil(
-            control.readSnapshotLsns().values().stream().max(Long::compare).orElse(0L));
+        // The newest changes may correct a row that has failed an earlier validation.
+        run.setDetail("applying the changes since the tables' snapshots");
+        follower.followUntil(source.writeMarker());
         validateKeys(source.checkSchema().validations());
         control.getLock().replaceLock(token, /* allowsReads= */ true);
         control.setPhase(ImportStatus.Phase.FOLLOWING);
       }
       run.setDetail("");
-      followUntilDrained(source, follower);
+      return followUntilDrained(source, follower);
     }
   }
 
@@ -110,6 +108,7 @@ final class ImportAttempt {
     run.setDetail("waiting for the source's open transactions");
     boolean isFirstCopy = control.findPosition().isEmpty();
     if (isFirstCopy) {
+      control.setVerifiedStartTime(source.readStartTime());
       control.insertPosition(
           source.getSlot().createIfAbsent(source.getSession(), source.listTables()));
     }
@@ -171,87 +170,38 @@ final class ImportAttempt {
     }
   }
 
-  /** Serves one request at a time. */
-  private void followUntilDrained(ImportSource source, SourceFollower follower)
+  /** Serves one request at a time, and returns the finish that has passed all its checks. */
+  private ControlTables.Request followUntilDrained(ImportSource source, SourceFollower follower)
       throws SQLException, InterruptedException {
     var answeredRequests = new HashSet<ControlTables.Request>();
     while (true) {
       follower.pollStream();
       for (ControlTables.Request request : run.listOpenRequests()) {
         if (request.action() == ControlTables.Action.VERIFY && answeredRequests.add(request)) {
-          control.setReply(request, compareTables(source, follower));
+          run.setDetail("verifying");
+          ControlTables.Reply reply =
+              new Verification(
+                      source,
+                      follower,
+                      target,
+                      control,
+                      () -> run.hasOpenRequest(ControlTables.Action.FINISH))
+                  .compareTables();
+          run.setDetail("");
+          control.setReply(request, reply);
         } else if (request.action() == ControlTables.Action.FINISH
             && answeredRequests.add(request)) {
-          Optional<String> problem = drainSource(source, follower);
-          if (problem.isEmpty()) {
-            return;
+          Optional<String> refusal =
+              new Cutover(source, follower, target, control, run::setDetail).findRefusal(request);
+          if (refusal.isEmpty()) {
+            return request;
           }
+          ReverseSlot.dropSlots(control.session());
           control.setReply(
               request,
-              new ControlTables.Reply(
-                  false,
-                  "the source is still being written: %s. Stop its writers and finish again; the import keeps following"
-                      .formatted(problem.get())));
+              new ControlTables.Reply(false, refusal.get() + "\nThe import keeps following."));
         }
       }
-    }
-  }
-
-  private ControlTables.Reply compareTables(ImportSource source, SourceFollower follower)
-      throws SQLException, InterruptedException {
-    run.setDetail("verifying");
-    Future<ControlTables.Reply> comparison =
-        TableComparer.startComparison(source, follower, target);
-    try {
-      while (!comparison.isDone()) {
-        follower.pollStream();
-        if (run.hasOpenRequest(ControlTables.Action.FINISH)) {
-          return new ControlTables.Reply(
-              false, "the comparison was cancelled by 'kindb import finish'");
-        }
-      }
-      return Tasks.awaitResult(comparison);
-    } finally {
-      comparison.cancel(/* mayInterruptIfRunning= */ true);
-      run.setDetail("");
-    }
-  }
-
-  /** Returns the evidence of a writer, if there is one. */
-  private Optional<String> drainSource(ImportSource source, SourceFollower follower)
-      throws SQLException, InterruptedException {
-    follower.followUntil(source.writeMarker());
-    long drainedEditCount = follower.getEditCount();
-    copySequenceValues(source.getSession());
-    Thread.sleep(QUIET_PERIOD);
-    List<String> writtenTables = source.listTablesWithWriters();
-    follower.followUntil(source.writeMarker());
-    source.checkSchema();
-    follower.checkSlot();
-    if (follower.getEditCount() > drainedEditCount) {
-      return Optional.of(
-          "%,d rows changed after the drain".formatted(follower.getEditCount() - drainedEditCount));
-    }
-    return writtenTables.isEmpty()
-        ? Optional.empty()
-        : Optional.of("an open transaction has written " + String.join(", ", writtenTables));
-  }
-
-  private void copySequenceValues(SqlSession source) throws SQLException {
-    for (String name :
-        control
-            .session()
-            .queryStrings(
-                "SELECT quote_ident(schema_name) || '.' || quote_ident(sequence_name) FROM kindb.sequences")) {
-      control
-          .session()
-          .updateRows(
-              "SELECT setval(?::regclass, ?, ?)",
-              source
-                  .queryRows(
-                      "SELECT last_value, is_called FROM " + name,
-                      row -> new Object[] {name, row.getLong(1), row.getBoolean(2)})
-                  .getFirst());
     }
   }
 }

@@ -4,12 +4,12 @@ import io.kindb.catalog.DatabaseLock;
 import io.kindb.cli.backup.Retries;
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlSession;
-import io.kindb.sql.parser.Identifiers;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -124,7 +124,7 @@ public final class ImportClient implements AutoCloseable {
 
   /** Returns the summary, or throws if the tables differ. */
   public String verifyImport() throws SQLException, IOException, InterruptedException {
-    ControlTables.Request request = sendRequest(ControlTables.Action.VERIFY);
+    ControlTables.Request request = sendRequest(ControlTables.Action.VERIFY, null);
     while (true) {
       checkRunning(pollStatus());
       Optional<String> reply = findReply(request);
@@ -139,39 +139,59 @@ public final class ImportClient implements AutoCloseable {
    */
   public void finishImport(@Nullable String reverseSlotName)
       throws SQLException, IOException, InterruptedException {
-    if (awaitHandover(ControlTables.Action.FINISH) != ImportStatus.Phase.DRAINED) {
+    String slotName = Objects.requireNonNullElse(reverseSlotName, "");
+    ControlTables.Request request = sendRequest(ControlTables.Action.FINISH, slotName);
+    if (awaitHandover(request) != ImportStatus.Phase.DRAINED) {
       throw new CommandException(
           "the import is being aborted. Run 'kindb import abort' to remove its copy");
     }
-    if (reverseSlotName != null) {
-      SqlSession session = control.session();
-      if (session.queryLong(
-              "SELECT count(*) FROM pg_publication WHERE pubname = ?", reverseSlotName)
-          == 0) {
-        session.execute(
-            "CREATE PUBLICATION %s FOR ALL TABLES"
-                .formatted(Identifiers.quoteIdentifier(reverseSlotName)));
-      }
-      if (session.queryLong(
-              "SELECT count(*) FROM pg_replication_slots WHERE slot_name = ? AND database = current_database() AND restart_lsn IS NOT NULL",
-              reverseSlotName)
-          == 0) {
-        session.updateRows(
-            "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", reverseSlotName);
-      }
+    if (Retries.runWithRetries(() -> control.findReply(request))
+        .filter(ControlTables.Reply::succeeded)
+        .isEmpty()) {
+      checkEarlierDrain();
+      ReverseSlot.dropSlots(control.session());
+      ReverseSlot.createSlot(control.session(), slotName);
     }
     control.getLock().publishAndUnlock();
   }
 
+  /** No slot has recorded what the source has committed since the drain of another command. */
+  private void checkEarlierDrain() throws SQLException, InterruptedException {
+    log.accept("Comparing all rows, since the import no longer follows the source");
+    SourceSlot slot =
+        control
+            .readSettings()
+            .slot()
+            .orElseThrow(ControlTables.ImportSettings::createRestoredError);
+    try (var source = new ImportSource(slot, control)) {
+      Optional<String> difference =
+          Cutover.findDifference(
+              source,
+              control.session(),
+              new TableComparer(List.of(control.session())),
+              /* comparesAllTables= */ true);
+      if (difference.isPresent()) {
+        throw new CommandException(
+            "%s%nAn earlier finish has dropped the source's slot, so no change can follow. Run 'kindb import abort', and import again.",
+            difference.get());
+      }
+      Optional<String> writer = source.findOpenWriter();
+      if (writer.isPresent()) {
+        throw new CommandException("%s", Cutover.formatWriterError(writer.get()));
+      }
+      Cutover.copySequenceValues(source.getSession(), control.session());
+    }
+  }
+
   public void abortImport() throws SQLException, IOException, InterruptedException {
-    awaitHandover(ControlTables.Action.ABORT);
+    awaitHandover(sendRequest(ControlTables.Action.ABORT, null));
+    ReverseSlot.dropSlots(control.session());
     control.getLock().discardAndUnlock();
   }
 
   /** Returns the final phase, once the nodes have stopped working on the import. */
-  private ImportStatus.Phase awaitHandover(ControlTables.Action action)
+  private ImportStatus.Phase awaitHandover(ControlTables.Request request)
       throws SQLException, IOException, InterruptedException {
-    ControlTables.Request request = sendRequest(action);
     while (true) {
       Optional<String> warning = Retries.runWithRetries(control::findHandover);
       if (warning.isPresent()) {
@@ -179,14 +199,15 @@ public final class ImportClient implements AutoCloseable {
         return getStatus().phase();
       }
       ImportStatus status = pollStatus();
-      if (action == ControlTables.Action.FINISH && !status.phase().isFinal()) {
+      if (request.action() == ControlTables.Action.FINISH && !status.phase().isFinal()) {
         checkRunning(status);
         findReply(request);
       }
     }
   }
 
-  private ControlTables.Request sendRequest(ControlTables.Action action)
+  private ControlTables.Request sendRequest(
+      ControlTables.Action action, @Nullable String reverseSlotName)
       throws SQLException, IOException, InterruptedException {
     ImportStatus status = getStatus();
     if (status.phase() == ImportStatus.Phase.NONE
@@ -197,9 +218,13 @@ public final class ImportClient implements AutoCloseable {
             "the import does not follow its source yet; it is %s", status.formatLine());
       }
     }
-    var request = new ControlTables.Request(ThreadLocalRandom.current().nextLong(), action);
+    var request =
+        new ControlTables.Request(ThreadLocalRandom.current().nextLong(), action, reverseSlotName);
     return Retries.runWithRetries(
         () -> {
+          if (action == ControlTables.Action.FINISH) {
+            control.holdRequest(request);
+          }
           control.insertRequest(request);
           return request;
         });

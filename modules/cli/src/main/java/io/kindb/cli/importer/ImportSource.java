@@ -1,11 +1,14 @@
 package io.kindb.cli.importer;
 
+import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** The source of a running import, with a session for its checks. */
 final class ImportSource implements AutoCloseable {
@@ -67,6 +70,22 @@ final class ImportSource implements AutoCloseable {
     return session.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
   }
 
+  /** Throws unless the source's WAL reaches {@code importedLsn}. */
+  void checkWalEnd(long importedLsn) throws SQLException {
+    long endLsn = readFlushLsn();
+    if (endLsn < importedLsn) {
+      throw new CommandException(
+          "the source was restored to an earlier state: its WAL ends at %s, but its changes up to %s are imported",
+          LogSequenceNumber.valueOf(endLsn).asString(),
+          LogSequenceNumber.valueOf(importedLsn).asString());
+    }
+  }
+
+  /** Identifies the server process. The next one may have started from older files. */
+  String readStartTime() throws SQLException {
+    return session.queryStrings("SELECT pg_postmaster_start_time()::text").getFirst();
+  }
+
   /**
    * Returns an LSN above every commit so far, also the asynchronous ones, and flushes the WAL up to
    * it.
@@ -75,13 +94,24 @@ final class ImportSource implements AutoCloseable {
     return session.queryLong("SELECT pg_logical_emit_message(true, 'kindb_import', '') - '0/0'");
   }
 
-  /** Returns the tables in which an open or prepared transaction may have written. */
-  List<String> listTablesWithWriters() throws SQLException {
-    return session.queryStrings(
-        """
+  boolean isWaitingForTransaction(int backendPid) throws SQLException {
+    return session.queryLong(
+            "SELECT count(*) FROM pg_locks WHERE pid = ? AND locktype = 'transactionid' AND NOT granted",
+            backendPid)
+        > 0;
+  }
+
+  /** Describes the tables in which an open or prepared transaction may have written, if any. */
+  Optional<String> findOpenWriter() throws SQLException {
+    List<String> tableNames =
+        session.queryStrings(
+            """
         SELECT DISTINCT relation::regclass::text FROM pg_locks JOIN pg_database d ON d.oid = database
         WHERE datname = current_database() AND mode = 'RowExclusiveLock' AND relation::bigint = ANY (?)""",
-        session.connection().createArrayOf("int8", tableOids.toArray()));
+            session.connection().createArrayOf("int8", tableOids.toArray()));
+    return tableNames.isEmpty()
+        ? Optional.empty()
+        : Optional.of("an open transaction has written " + String.join(", ", tableNames));
   }
 
   @Override

@@ -46,6 +46,10 @@ final class RelationMapping {
     }
   }
 
+  boolean hasSameIdentity(RelationMapping other) {
+    return identityColumnIds.equals(other.identityColumnIds);
+  }
+
   RowEdit convertChange(PgOutputMessage.Change change) {
     @Nullable Object @Nullable [] newValues = convertTuple(change.newTuple());
     @Nullable Object @Nullable [] oldValues = convertTuple(change.oldTuple());

@@ -5,6 +5,7 @@ import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.function.Function;
  */
 final class SchemaCreator {
   private final SqlSession target;
-  private final List<String> problems = new ArrayList<>();
+  private final Set<String> problems = new LinkedHashSet<>();
   private final Map<String, Boolean> supportByType = new HashMap<>();
   private final Set<Long> tableOids = new TreeSet<>();
 
@@ -27,7 +28,7 @@ final class SchemaCreator {
 
   /** Returns what was omitted or replaced. */
   List<String> listProblems() {
-    return problems;
+    return List.copyOf(problems);
   }
 
   /** Returns the source's OIDs of the tables that were created. */
@@ -37,29 +38,61 @@ final class SchemaCreator {
 
   void createSchema(SourceSchema schema) throws SQLException {
     schema.foreignObjects().forEach(name -> problems.add(name + " is not supported"));
-    for (String sql : schema.definitionsBeforeTables()) {
-      createObject(sql);
-    }
+    List<String> functions = createBeforeTables(schema);
     for (SourceTable table : schema.tables()) {
       createTable(table);
     }
+    omitUnfollowedTables(schema, functions);
     // A default can call a function, and a function can return the rows of a view.
-    List<String> pending = tryStatements(schema.functions());
+    List<String> pending = tryStatements(functions);
     createForTables(schema.definitionsAfterTables());
-    // Such a table was created only to find its other problems.
-    for (SourceTable table : schema.tables()) {
-      if (table.problem() != null) {
-        problems.add("table %s cannot be followed: %s".formatted(table.sqlName(), table.problem()));
-        if (tableOids.remove(table.oid())) {
-          target.execute("DROP TABLE %s CASCADE".formatted(table.sqlName()));
-        }
-      }
-    }
     pending.addAll(schema.views());
     for (String sql : tryStatements(pending)) {
       createObject(sql);
     }
     createForTables(schema.triggers());
+  }
+
+  /** A domain can use a later domain, or a function. Returns the functions that remain. */
+  private List<String> createBeforeTables(SourceSchema schema) throws SQLException {
+    List<String> pending = tryStatements(schema.definitionsBeforeTables());
+    if (pending.isEmpty()) {
+      return schema.functions();
+    }
+    pending.addAll(schema.functions());
+    Set<String> functions = Set.copyOf(schema.functions());
+    var remainingFunctions = new ArrayList<String>();
+    for (String sql : tryStatements(pending)) {
+      if (functions.contains(sql)) {
+        remainingFunctions.add(sql);
+      } else {
+        createObject(sql);
+      }
+    }
+    return remainingFunctions;
+  }
+
+  /**
+   * Such a table was created only to find its other problems. It is dropped before anything depends
+   * on it, so each definition that needs it fails, and is listed.
+   */
+  private void omitUnfollowedTables(SourceSchema schema, List<String> functions)
+      throws SQLException {
+    List<SourceTable> tables =
+        schema.tables().stream().filter(table -> table.problem() != null).toList();
+    if (tables.isEmpty()) {
+      return;
+    }
+    target.execute("SAVEPOINT probe");
+    tryStatements(functions);
+    createForTables(schema.definitionsAfterTables());
+    target.execute("ROLLBACK TO probe; RELEASE probe");
+    for (SourceTable table : tables) {
+      problems.add("table %s cannot be followed: %s".formatted(table.sqlName(), table.problem()));
+      if (tableOids.remove(table.oid())) {
+        target.execute("DROP TABLE " + table.sqlName());
+      }
+    }
   }
 
   private void createForTables(List<SourceSchema.TableDefinition> definitions) throws SQLException {

@@ -43,6 +43,7 @@ final class SourceFollower implements AutoCloseable {
 
   private long transactionChangeCount;
   private long editCount;
+  private long lastEditLsn;
   private long lastCommitNanos = System.nanoTime();
 
   SourceFollower(
@@ -62,6 +63,7 @@ final class SourceFollower implements AutoCloseable {
     SourceSlot slot = source.getSlot();
     slot.terminateConsumer(source.getSession());
     checkSlot();
+    source.checkWalEnd(snapshotLsnsByOid.values().stream().reduce(startPosition.lsn(), Math::max));
     replicationSession = slot.url().openReplicationSession();
     try {
       // The stream pauses for a snapshot or a validation, and TCP keepalive detects a lost peer.
@@ -96,6 +98,11 @@ final class SourceFollower implements AutoCloseable {
     return editCount;
   }
 
+  /** Returns the commit LSN of the last change that this follower has received, or 0. */
+  long getLastEditLsn() {
+    return lastEditLsn;
+  }
+
   /** Applies exactly the transactions that committed below {@code endLsn}. */
   void followUntil(long endLsn) throws SQLException, InterruptedException {
     while (queue.getCompleteLsn() < endLsn) {
@@ -109,7 +116,8 @@ final class SourceFollower implements AutoCloseable {
     pollStream(Long.MAX_VALUE);
   }
 
-  private void pollStream(long endLsn) throws SQLException, InterruptedException {
+  /** As {@link #pollStream()}, for the transactions that committed below {@code endLsn}. */
+  void pollStream(long endLsn) throws SQLException, InterruptedException {
     boolean isIdle = false;
     for (int count = 0;
         count < MESSAGES_PER_POLL && !isIdle && queue.getCompleteLsn() < endLsn;
@@ -120,8 +128,8 @@ final class SourceFollower implements AutoCloseable {
         handleMessage(PgOutputDecoder.decodeMessage(message));
       }
     }
-    if (isIdle) {
-      if (commitLsn == 0) {
+    if (isIdle || queue.getCompleteLsn() >= endLsn) {
+      if (isIdle && commitLsn == 0) {
         // A keepalive message reports how far the source has decoded.
         queue.completeTransactions(stream.getLastReceiveLSN().asLong());
       }
@@ -163,7 +171,12 @@ final class SourceFollower implements AutoCloseable {
           throw new CommandException(
               "table %s was added to the source's publication", relation.name());
         }
-        mappingsByOid.put(relation.oid(), new RelationMapping(relation, target.getTable(table)));
+        var mapping = new RelationMapping(relation, target.getTable(table));
+        RelationMapping previous = mappingsByOid.put(relation.oid(), mapping);
+        if (previous != null && !previous.hasSameIdentity(mapping)) {
+          // The edits of one batch must share their table's replica identity.
+          queue.commitAllEdits();
+        }
       }
       case PgOutputMessage.Change change -> handleChange(change);
       case PgOutputMessage.Truncate truncate ->
@@ -187,6 +200,7 @@ final class SourceFollower implements AutoCloseable {
             < requireNonNull(snapshotLsnsByOid.get(Integer.toUnsignedLong(change.relationOid())));
     if (!isApplied && !isCopied) {
       editCount++;
+      lastEditLsn = commitLsn;
       queue.addEdit(
           requireNonNull(mappingsByOid.get(change.relationOid())).convertChange(change),
           new ControlTables.Position(commitLsn, transactionChangeCount));

@@ -31,7 +31,7 @@ record SourceSchema(
     }
   }
 
-  private static final String COMMON_RELATIONS =
+  static final String COMMON_RELATIONS =
       """
       WITH schemas AS (SELECT * FROM pg_namespace WHERE nspname !~ '^pg_|^information_schema$'),
       relations AS (SELECT c.*, nspname FROM pg_class c JOIN schemas n ON n.oid = relnamespace),
@@ -73,7 +73,8 @@ record SourceSchema(
           ' GENERATED ' || CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END
             || ' AS IDENTITY (SEQUENCE NAME ' || seqrelid::regclass || ' ' || options || ')'),
         (SELECT ' GENERATED ALWAYS AS (' || pg_get_expr(adbin, adrelid) || CASE attgenerated WHEN 's' THEN ') STORED' ELSE ')' END
-          FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '')
+          FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> ''),
+        attname
       FROM columns JOIN pg_type t ON t.oid = atttypid
       LEFT JOIN sequences ON deptype = 'i' AND refobjid = attrelid AND refobjsubid = attnum
       ORDER BY attnum""";
@@ -138,7 +139,10 @@ record SourceSchema(
       SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname)
       FROM constraints WHERE contype = 'f' AND convalidated ORDER BY oid""";
 
-  /** An extension's own objects are omitted: each definition that uses one fails by itself. */
+  /**
+   * An extension's own objects are omitted: each definition that uses one fails by itself. Under
+   * the collations C and POSIX, 950 and 951, PostgreSQL maps the case of ASCII letters only.
+   */
   private static final String FOREIGN_OBJECTS =
       """
       SELECT concat(prefix, pg_describe_object(class_oid, oid, column_number)) FROM (
@@ -152,6 +156,14 @@ record SourceSchema(
         WHERE NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits)
         UNION ALL SELECT 'collation of ', 'pg_class'::regclass, attrelid, attnum FROM columns
         WHERE attcollation IN (SELECT oid FROM pg_collation WHERE collname NOT IN ('default', 'C', 'POSIX'))
+        UNION ALL SELECT 'case mapping under the collation "C" in ', class_oid, oid, 0 FROM (
+          SELECT 'pg_class'::regclass::oid, indexrelid, concat(indexprs, indpred) FROM pg_index WHERE indrelid IN (SELECT oid FROM tables)
+          UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE connamespace IN (SELECT oid FROM schemas)
+          UNION ALL SELECT tableoid, oid, adbin::text FROM pg_attrdef WHERE adrelid IN (SELECT oid FROM tables)
+          UNION ALL SELECT 'pg_class'::regclass, ev_class, ev_action::text FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM relations)
+        ) AS expressions (class_oid, oid, tree)
+        WHERE tree ~ (SELECT format(':(op)?funcid (%s) [^{}]*:inputcollid 95[01] ', string_agg(oid::text, '|')) FROM pg_proc
+          WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(lower|upper|initcap|(text|bpchar)icn?like)$')
       ) AS objects (prefix, class_oid, oid, column_number)
       WHERE NOT EXISTS (SELECT FROM pg_depend WHERE classid = class_oid AND objid = oid AND refobjid <> oid AND deptype IN ('e', 'i'))
       ORDER BY 1""";
@@ -169,6 +181,7 @@ record SourceSchema(
                         row.getLong(1),
                         new SourceTable.SourceColumn(
                             row.getInt(2),
+                            row.getString(8),
                             row.getString(3),
                             row.getString(4),
                             row.getString(5),

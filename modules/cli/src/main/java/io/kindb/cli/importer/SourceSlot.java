@@ -30,7 +30,11 @@ record SourceSlot(SourceUrl url, String name) {
           'it needs two free WAL senders; raise max_wal_senders')
       ) AS prerequisites (is_violated, problem) WHERE is_violated""";
 
-  /** Holds exactly the transactions whose commit LSN is below {@code lsn}, until it is closed. */
+  /**
+   * Holds exactly the transactions whose commit LSN is below {@code lsn}, until it is closed.
+   *
+   * @param lsn 0 if the snapshot is not a slot's
+   */
   record SourceSnapshot(SourceUrl url, SqlSession exporter, String name, long lsn)
       implements AutoCloseable {
     /**
@@ -121,7 +125,25 @@ record SourceSlot(SourceUrl url, String name) {
 
   /** Waits for the source's running write transactions. */
   SourceSnapshot exportSnapshot() throws SQLException {
-    SqlSession exporter = url.openReplicationSession();
+    return exportSnapshot(url.openReplicationSession());
+  }
+
+  /** Waits for no transaction, and so gives no LSN. */
+  SourceSnapshot exportCurrentSnapshot() throws SQLException {
+    SqlSession exporter =
+        SqlSession.open(
+            url.openSession().connection(), "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    try {
+      return new SourceSnapshot(
+          url, exporter, exporter.queryStrings("SELECT pg_export_snapshot()").getFirst(), 0);
+    } catch (SQLException exception) {
+      exporter.close();
+      throw exception;
+    }
+  }
+
+  /** {@code exporter} is a replication session, which is closed with the result or a failure. */
+  SourceSnapshot exportSnapshot(SqlSession exporter) throws SQLException {
     try {
       ReplicationSlotInfo slot =
           exporter
@@ -159,11 +181,15 @@ record SourceSlot(SourceUrl url, String name) {
       source.execute("DROP PUBLICATION IF EXISTS " + name);
       return "";
     } catch (SQLException exception) {
-      return """
-          Warning: the source may keep its WAL until its disk is full. %s
-          Run there: SELECT pg_drop_replication_slot('%s'); DROP PUBLICATION %s;"""
-          .formatted(exception.getMessage(), name, name);
+      return formatCleanupWarning(name, String.valueOf(exception.getMessage()));
     }
+  }
+
+  static String formatCleanupWarning(String slotName, String reason) {
+    return """
+        Warning: the source may keep its WAL until its disk is full. %s
+        Run there: SELECT pg_drop_replication_slot('%s'); DROP PUBLICATION %s;"""
+        .formatted(reason, slotName, slotName);
   }
 
   private void dropSlot(SqlSession source) throws SQLException {

@@ -32,6 +32,7 @@ record SourceTable(
    */
   record SourceColumn(
       int number,
+      String name,
       String sqlName,
       String type,
       String baseType,
@@ -48,6 +49,10 @@ record SourceTable(
         primaryKey,
         problem,
         storageDescription);
+  }
+
+  boolean hasGeneratedColumn() {
+    return columns.stream().anyMatch(column -> column.generation != null);
   }
 
   String formatColumnList() {

@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.LogSequenceNumber;
 
-/** Compares each table's row count and checksum in two snapshots of the same LSN. */
+/** Compares each table's row count and checksum with those in a snapshot of the source. */
 final class TableComparer implements AutoCloseable {
   private static final int JOB_COUNT = 3;
 
@@ -21,22 +21,17 @@ final class TableComparer implements AutoCloseable {
    */
   private record Digest(long rowCount, long checksum) {}
 
-  private final SourceSlot.SourceSnapshot snapshot;
-  private final List<SqlSession> targetSessions = new ArrayList<>();
+  private final List<SqlSession> targetSessions;
 
-  private TableComparer(SourceSlot.SourceSnapshot snapshot) {
-    this.snapshot = snapshot;
+  /** {@link #close} closes {@code targetSessions}. */
+  TableComparer(List<SqlSession> targetSessions) {
+    this.targetSessions = targetSessions;
   }
 
-  /** Takes both snapshots, and then compares them while {@code follower} continues. */
-  static Future<ControlTables.Reply> startComparison(
-      ImportSource source, SourceFollower follower, TargetDatabase target)
-      throws SQLException, InterruptedException {
-    source.checkSchema();
-    List<SourceTable> tables = source.listTables();
-    var comparer = new TableComparer(source.getSlot().exportSnapshot());
+  /** Takes a snapshot of {@code target}, which must not be written meanwhile. */
+  static TableComparer open(TargetDatabase target) throws SQLException {
+    var comparer = new TableComparer(new ArrayList<>());
     try {
-      follower.followUntil(comparer.snapshot.lsn());
       while (comparer.targetSessions.size() < JOB_COUNT) {
         ControlTables control = target.openControlTables(DatabaseLock.CONTROL_TOKEN);
         comparer.targetSessions.add(control.session());
@@ -44,22 +39,15 @@ final class TableComparer implements AutoCloseable {
         control.session().execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
         control.readHeartbeat(); // The first read takes the snapshot.
       }
-    } catch (SQLException | InterruptedException | RuntimeException exception) {
+      return comparer;
+    } catch (SQLException | RuntimeException exception) {
       comparer.close();
       throw exception;
     }
-    return Tasks.startTask(
-        () -> {
-          try (comparer) {
-            return comparer.compareTables(tables);
-          } catch (SQLException exception) {
-            return new ControlTables.Reply(
-                false, "the comparison was interrupted: " + exception.getMessage());
-          }
-        });
   }
 
-  private ControlTables.Reply compareTables(List<SourceTable> tables)
+  /** {@code tables} must have only the imported columns. */
+  ControlTables.Reply compareTables(SourceSlot.SourceSnapshot snapshot, List<SourceTable> tables)
       throws SQLException, InterruptedException {
     var idleSessions = new ArrayBlockingQueue<>(JOB_COUNT, false, targetSessions);
     var tasks = new ArrayList<Callable<Digest>>();
@@ -87,31 +75,40 @@ final class TableComparer implements AutoCloseable {
       rowCount += expected.rowCount;
       if (!expected.equals(actual)) {
         differences.append(
-            "\n  %s: %,d rows with checksum %016x in the source, %,d with %016x in KinDB"
+            "\n  %s: %,d rows with checksum %016x in the source, %,d with %016x in KinDB%s"
                 .formatted(
                     tables.get(index).sqlName(),
                     expected.rowCount,
                     expected.checksum,
                     actual.rowCount,
-                    actual.checksum));
+                    actual.checksum,
+                    tables.get(index).hasGeneratedColumn() && expected.rowCount == actual.rowCount
+                        ? ". KinDB computes its generated columns, and a function's result can differ, as with another locale"
+                        : ""));
       }
     }
-    String lsn = LogSequenceNumber.valueOf(snapshot.lsn()).asString();
+    String moment =
+        snapshot.lsn() == 0
+            ? ""
+            : " at the source's LSN " + LogSequenceNumber.valueOf(snapshot.lsn()).asString();
     return differences.isEmpty()
         ? new ControlTables.Reply(
             true,
-            "All %,d rows of %d tables are equal at the source's LSN %s."
-                .formatted(rowCount, tables.size(), lsn))
-        : new ControlTables.Reply(
-            false, "these tables differ at the source's LSN %s:%s".formatted(lsn, differences));
+            "All %,d rows of %d tables are equal%s.".formatted(rowCount, tables.size(), moment))
+        : new ControlTables.Reply(false, "these tables differ%s:%s".formatted(moment, differences));
   }
 
   private static Digest computeDigest(SqlSession session, SourceTable table) throws SQLException {
+    // The COPY of a table omits its generated columns.
+    String rows =
+        table.hasGeneratedColumn()
+            ? table.columns().stream()
+                .map(SourceTable.SourceColumn::sqlName)
+                .collect(
+                    Collectors.joining(", ", "(SELECT ", " FROM ONLY " + table.sqlName() + ")"))
+            : table.sqlName();
     CopyOut output =
-        session
-            .getDriverConnection()
-            .getCopyAPI()
-            .copyOut("COPY %s TO STDOUT".formatted(table.sqlName()));
+        session.getDriverConnection().getCopyAPI().copyOut("COPY %s TO STDOUT".formatted(rows));
     long checksum = 0;
     for (byte[] row = output.readFromCopy(); row != null; row = output.readFromCopy()) {
       checksum += Hashing.xxh3_64().hashBytesToLong(row);
@@ -121,7 +118,6 @@ final class TableComparer implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    snapshot.close();
     for (SqlSession session : targetSessions) {
       session.close();
     }

@@ -61,6 +61,29 @@ class FullDiskTest {
   }
 
   @Test
+  void loadOnAFullDiskCanStoreOnlyItsOwnState() {
+    startCluster(3);
+    connection.query("DROP TABLE children, parents");
+    connection.query("CREATE SCHEMA kindb_import");
+    connection.query("ALTER DATABASE kindb SET kindb.lock = 'holder', hidden");
+    connection.query("SET kindb.lock_token = 'holder'");
+    connection.query("CREATE TABLE kindb_import.requests (id int PRIMARY KEY, reply text)");
+    connection.query("CREATE TABLE items (id int PRIMARY KEY)");
+    setCapacity(2, 0);
+
+    connection.query("INSERT INTO kindb_import.requests VALUES (1)");
+    connection.query("UPDATE kindb_import.requests SET reply = 'a' WHERE id = 1");
+    assertThat(connection.awaitResult("INSERT INTO items VALUES (1)").getSqlState())
+        .isEqualTo(SqlState.DISK_FULL);
+    connection.query(
+        "BEGIN; UPDATE kindb_import.requests SET reply = 'b' WHERE id = 1; ALTER DATABASE kindb RESET kindb.lock; COMMIT");
+
+    connection.query("SET kindb.lock_token = ''");
+    assertThat(connection.awaitResult("INSERT INTO kindb_import.requests VALUES (2)").getSqlState())
+        .isEqualTo(SqlState.DISK_FULL);
+  }
+
+  @Test
   void growthStopsBeforeTheDiskIsFullAndResumesAfterDeletes() {
     startCluster(3);
     setCapacity(2, 5 << 20);

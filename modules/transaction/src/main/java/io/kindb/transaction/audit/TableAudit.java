@@ -131,6 +131,9 @@ final class TableAudit {
 
   private Promise<Unit> digestRows(List<Row> rows) {
     tally.rowCount += rows.size();
+    Stream.concat(digestedEdges.stream(), undigestedEdges.stream())
+        .filter(edge -> edge.getForeignKey().matchFull())
+        .forEach(edge -> checkMixedNulls(edge, rows));
     tally.referenceCount +=
         Stream.concat(digestedEdges.stream(), undigestedEdges.stream())
             .mapToLong(edge -> selectChildren(edge, rows).size())
@@ -170,6 +173,19 @@ final class TableAudit {
     return rows.stream()
         .filter(row -> columnIds.stream().allMatch(id -> row.values()[id] != null))
         .toList();
+  }
+
+  private void checkMixedNulls(Edge edge, List<Row> rows) {
+    List<Integer> columnIds = edge.getForeignKey().childColumnIds();
+    for (Row row : rows) {
+      long nullCount = columnIds.stream().filter(id -> row.values()[id] == null).count();
+      if (nullCount > 0 && nullCount < columnIds.size()) {
+        String detail =
+            "Key %s is partly NULL, which MATCH FULL does not allow."
+                .formatted(formatKey(columnIds, row));
+        addFinding(Finding.Kind.ORPHAN, edge.getForeignKey().name(), row, detail);
+      }
+    }
   }
 
   private Promise<Unit> checkReferences(Edge edge, List<Row> rows) {

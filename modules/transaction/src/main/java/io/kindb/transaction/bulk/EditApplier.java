@@ -26,8 +26,9 @@ import java.util.List;
 
 /**
  * Repeats another database's row changes in a locked database. It maintains index entries and
- * enforces unique keys. It neither checks foreign keys nor runs their actions, because the edits
- * include the rows that the other database's actions have changed.
+ * enforces unique keys, except the deferrable ones, which a part of a transaction can violate. It
+ * neither checks foreign keys nor runs their actions, because the edits include the rows that the
+ * other database's actions have changed.
  */
 public record EditApplier(Gateway gateway, ConstraintErrors errors, String token) {
   private static final long MAX_BATCH_BYTES = 8 << 20;

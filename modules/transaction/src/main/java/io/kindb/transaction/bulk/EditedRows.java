@@ -246,6 +246,9 @@ final class EditedRows {
     RowConditions.addEntryWrites(request, slot.table, slot.key, writes.entryChanges);
     addHeapBytes(ENTRY_COPY_COUNT * (request.getEntryBytes() - previousEntryBytes));
     for (IndexSchema index : slot.table.getIndexes()) {
+      if (index.getIndex().isDeferrable()) {
+        continue;
+      }
       byte[] oldKey = stored == null ? null : RowConditions.computeUniqueKey(index, stored);
       if (oldKey != null) {
         oldEntriesByUniqueKey.put(oldKey, index.computeEntryKeys(stored));
