@@ -17,14 +17,23 @@ public record DiskUsage(long dataBytes, long freeBytes, long baseReserveBytes) {
   /** A node leaves a state only half a margin above the threshold at which it has entered it. */
   public DiskState computeState(DiskState previous) {
     double marginBytes = baseReserveBytes / 2.0 + MARGIN_PER_DATA_BYTE * dataBytes;
-    double marginCount =
-        (freeBytes - baseReserveBytes - Math.min(dataBytes, MAX_COMPACTION_BYTES)) / marginBytes;
+    double marginCount = computeBytesAboveReserve() / marginBytes;
     if (marginCount < (previous == DiskState.FULL ? 0.5 : 0)) {
       return DiskState.FULL;
     }
     return marginCount < (previous == DiskState.SUFFICIENT ? 1 : 1.5)
         ? DiskState.LOW
         : DiskState.SUFFICIENT;
+  }
+
+  /** Returns the free space above the reserve, which is negative on a full disk. */
+  public long computeBytesAboveReserve() {
+    return freeBytes - baseReserveBytes - Math.min(dataBytes, MAX_COMPACTION_BYTES);
+  }
+
+  /** Returns the usage after the store has grown by {@code byteCount}, which may be negative. */
+  public DiskUsage addData(long byteCount) {
+    return new DiskUsage(dataBytes + byteCount, freeBytes - byteCount, baseReserveBytes);
   }
 
   /** Returns the size of the store that would leave the reserve and two margins free. */

@@ -37,6 +37,15 @@ final class WalRetentionTest {
   }
 
   @Test
+  void restartDeletesTheRetainedWal() {
+    leader.machine.kill();
+    leader.start();
+    cluster.simulation.runUntil(leader::isActive);
+
+    assertThat(leader.measureWalBytes()).isLessThan(SMALL_WAL_BYTES);
+  }
+
+  @Test
   void retainedWalIsReleasedBeforeTheDiskCountsAsLow() {
     long usedBytes =
         SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES - leader.machine.getDisk().getFreeBytes();

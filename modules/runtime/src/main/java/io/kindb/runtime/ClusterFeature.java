@@ -45,6 +45,11 @@ public enum ClusterFeature {
   /** The tombstones of a deep cascade are spilled at once, and their steps share one depth. */
   DETACHED_TOMBSTONES(5),
 
+  /**
+   * A snapshot's offer has its size, and a node reports the replicas and entries that do not fit.
+   */
+  DISK_RESERVATIONS(6),
+
   /** Heartbeats report free space, and the image has the disk state of each member. */
   DISK_REPORTS(5),
 

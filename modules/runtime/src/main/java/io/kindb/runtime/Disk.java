@@ -27,6 +27,9 @@ public interface Disk {
   /** Opens a file, creating it and its directory if they are absent. */
   DiskFile openFile(String name);
 
+  /** Opens a file without creating or syncing anything. Fails if it is absent. */
+  DiskFile openExistingFile(String name);
+
   void deleteFile(String name);
 
   /** Returns the space that this process can still allocate on the file system. */

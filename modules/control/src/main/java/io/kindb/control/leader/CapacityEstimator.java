@@ -3,7 +3,9 @@ package io.kindb.control.leader;
 import io.kindb.control.image.Topology;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
+import io.kindb.runtime.ClusterFeature;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,7 +25,10 @@ final class CapacityEstimator {
     this.monitor = monitor;
   }
 
-  /** Returns the limits that are below the partition count, by node id. */
+  /**
+   * Returns the limits that are below the partition count, by node id. A member without a report
+   * keeps what it holds.
+   */
   SortedMap<Integer, Integer> computeLimits(Topology topology) {
     int[] heldCounts = new int[topology.nextNodeId()];
     topology.assignments().stream()
@@ -47,8 +52,17 @@ final class CapacityEstimator {
     reports.forEach(
         (nodeId, report) ->
             limits.put(nodeId, computeLimit(nodeId, report, heldCounts[nodeId], meanReplicaBytes)));
+    listUnreportedNodeIds(topology).forEach(nodeId -> limits.put(nodeId, heldCounts[nodeId]));
     limits.values().removeIf(limit -> limit >= topology.getPartitionCount());
     return limits;
+  }
+
+  List<Integer> listUnreportedNodeIds(Topology topology) {
+    return ClusterFeature.DISK_REPORTS.isActiveIn(topology.clusterVersion())
+        ? topology.members().keySet().stream()
+            .filter(nodeId -> monitor.findDiskReport(nodeId) == null)
+            .toList()
+        : List.of();
   }
 
   /** Returns the bytes that each member can hold, if it has reported them. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -40,9 +41,14 @@ final class MoveScheduler {
   /**
    * Returns the assignments to change now, by group id. {@code plan} has the voters of each group.
    * A voter that a partition loses stays as a learner if it satisfies {@code isRetained}.
+   *
+   * @param declinedGroupIds the groups whose running move has a recipient without space for it
    */
   NavigableMap<Integer, Assignment> selectChanges(
-      Topology topology, List<List<Integer>> plan, IntPredicate isRetained) {
+      Topology topology,
+      List<List<Integer>> plan,
+      IntPredicate isRetained,
+      Set<Integer> declinedGroupIds) {
     var changes = new TreeMap<Integer, Assignment>();
     var incomingCounts = new HashMap<Integer, Integer>();
     var outgoingCounts = new HashMap<Integer, Integer>();
@@ -74,7 +80,9 @@ final class MoveScheduler {
       boolean hasSpace =
           groupId == Replica.METADATA_GROUP_ID
               || listAddedNodeIds(move).stream().noneMatch(topology::isLowOnSpace);
-      if (hasSpace && canStart(assignment, move, incomingCounts)) {
+      if (hasSpace
+          && (declinedGroupIds.contains(groupId) || canReplace(assignment, move))
+          && hasFreeSlots(move, incomingCounts)) {
         listAddedNodeIds(move).forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
         changes.put(groupId, move);
         tokenCount--;
@@ -100,13 +108,15 @@ final class MoveScheduler {
   }
 
   /** A running move is redirected only if it has a silent target, and so might never finish. */
-  private boolean canStart(
-      Assignment current, Assignment move, Map<Integer, Integer> incomingCounts) {
+  private boolean canReplace(Assignment current, Assignment move) {
     return !(current.isMoving() && areLive(current.voters()))
         && (current.isMoving() ? areLive(listAddedNodeIds(move)) : canProceed(move))
-        && (areLive(move.voters()) || keepsLiveVoters(current, move))
-        && listAddedNodeIds(move).stream()
-            .allMatch(nodeId -> incomingCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_MOVE_COUNT);
+        && (areLive(move.voters()) || keepsLiveVoters(current, move));
+  }
+
+  private static boolean hasFreeSlots(Assignment move, Map<Integer, Integer> incomingCounts) {
+    return listAddedNodeIds(move).stream()
+        .allMatch(nodeId -> incomingCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_MOVE_COUNT);
   }
 
   /** Only a group with a majority has a leader to perform its move. No other move holds a slot. */

@@ -1,5 +1,7 @@
 package io.kindb.control.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.ImageDelta;
@@ -32,11 +34,15 @@ final class Rebalancer {
   private static final long LIMIT_CHECK_INTERVAL_MILLIS = 10_000;
 
   private record PlanInput(
-      List<Location> locations, int replicaCount, List<Integer> lowSpaceNodeIds) {}
+      List<Location> locations,
+      int replicaCount,
+      List<Integer> lowSpaceNodeIds,
+      List<Integer> unreportedNodeIds) {}
 
   private final EventLoop loop;
   private final NodeMonitor monitor;
   private final MoveScheduler scheduler;
+  private final ReplicaRedirector redirector;
   private final ZoneMonitor zoneMonitor;
   private final LearnerRetention retention;
   private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
@@ -55,6 +61,7 @@ final class Rebalancer {
     this.loop = loop;
     this.monitor = monitor;
     scheduler = new MoveScheduler(monitor::isLive);
+    redirector = new ReplicaRedirector(monitor);
     zoneMonitor = new ZoneMonitor(monitor);
     retention = new LearnerRetention(monitor);
     capacityEstimator = new CapacityEstimator(monitor);
@@ -107,7 +114,7 @@ final class Rebalancer {
     if (plan == null || !plan.isDone() || !createInput(topology).equals(input)) {
       return Optional.empty();
     }
-    List<List<Integer>> voters = plan.getValue();
+    List<List<Integer>> voters = redirectReplicas(topology, plan.getValue());
     List<Assignment> assignments = topology.assignments();
     return Optional.of(
         (int)
@@ -134,18 +141,24 @@ final class Rebalancer {
           }
         });
     if (plan != null && plan.isDone()) {
+      Topology current = topology.applyChange(change);
+      List<List<Integer>> voters =
+          redirectReplicas(current, loadBalancer.reorderVoters(plan.getValue()));
       change
           .assignments()
           .putAll(
               scheduler.selectChanges(
-                  topology.applyChange(change),
-                  loadBalancer.reorderVoters(plan.getValue()),
-                  nodeId -> retention.isAwaited(topology, nodeId)));
-      change
-          .assignments()
-          .putAll(retention.releaseLearners(topology.applyChange(change), plan.getValue()));
+                  current,
+                  voters,
+                  nodeId -> retention.isAwaited(topology, nodeId),
+                  redirector.listDeclinedMoves(current)));
+      change.assignments().putAll(retention.releaseLearners(topology.applyChange(change), voters));
     }
     reportedMoveCounts.clear();
+  }
+
+  private List<List<Integer>> redirectReplicas(Topology topology, List<List<Integer>> voters) {
+    return redirector.redirectReplicas(topology, requireNonNull(input).locations(), voters);
   }
 
   private void updatePlan(Topology topology, long nowMillis) {
@@ -235,7 +248,8 @@ final class Rebalancer {
             .sorted(Comparator.comparingInt(Location::nodeId))
             .toList(),
         replicaCount,
-        topology.members().keySet().stream().filter(topology::isLowOnSpace).toList());
+        topology.members().keySet().stream().filter(topology::isLowOnSpace).toList(),
+        capacityEstimator.listUnreportedNodeIds(topology));
   }
 
   private static boolean isReplaced(Topology topology, Member member) {

@@ -146,7 +146,7 @@ record NodeReport(
   private static NodeStatus.@Nullable Resources describeResources(
       NodeRuntime runtime, ReplicationNode replication) {
     DiskReport disk = replication.getDiskReport();
-    if (disk == null || !runtime.getClusterVersion().isActive(ClusterFeature.QUERY_STATISTICS)) {
+    if (!runtime.getClusterVersion().isActive(ClusterFeature.QUERY_STATISTICS)) {
       return null;
     }
     return new NodeStatus.Resources(

@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Computes where the replicas of every group should be.
@@ -47,6 +49,12 @@ public final class PlacementPlanner {
     planned.add(planner.planMetadataGroup(current.getFirst()));
     planned.addAll(planner.planPartitions(current.subList(1, current.size())));
     return planned.stream().map(planner.nodes::getNodeIds).toList();
+  }
+
+  /** Returns the cost of the hosts and zones that {@code location} shares with {@code members}. */
+  public static int computeConflictCost(Location location, List<Location> members) {
+    var nodes = new NodeSet(Stream.concat(Stream.of(location), members.stream()).toList());
+    return nodes.computeConflictCost(0, IntStream.range(0, nodes.getSize()).boxed().toList(), 0);
   }
 
   private List<Integer> planMetadataGroup(List<Integer> current) {

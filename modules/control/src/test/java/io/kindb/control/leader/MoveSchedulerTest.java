@@ -100,6 +100,7 @@ class MoveSchedulerTest {
     return scheduler.selectChanges(
         new Topology(settings, 6, new TreeMap<>(), assignments, ClusterVersion.LATEST),
         plan,
-        _ -> false);
+        _ -> false,
+        Set.of());
   }
 }

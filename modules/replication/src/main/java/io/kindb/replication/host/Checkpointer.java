@@ -96,9 +96,14 @@ public final class Checkpointer {
               node.storage().flush();
               CheckpointStore.publishReplayPosition(node.runtime().getDisk(), position);
               node.wal().reclaimSegments(reclaimPosition);
-              results.forEach(result -> result.obsoleteFiles().forEach(SnapshotFile::delete));
+              results.forEach(result -> result.obsoleteFiles().forEach(this::deleteSnapshotFile));
               return Unit.VALUE;
             })
         .andFinally(() -> diskMonitor.setRetainedWalBytes(position - reclaimPosition));
+  }
+
+  private void deleteSnapshotFile(SnapshotFile file) {
+    file.delete();
+    node.diskReservations().recordDeletion(file.getFileId());
   }
 }

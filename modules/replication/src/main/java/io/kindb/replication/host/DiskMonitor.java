@@ -3,9 +3,15 @@ package io.kindb.replication.host;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
 import io.kindb.replication.DiskUsage;
+import io.kindb.replication.ReplicationOptions;
+import io.kindb.replication.snapshot.DiskMeasurement;
+import io.kindb.replication.snapshot.DiskReservations;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
-import io.kindb.storage.StorageSize;
-import org.jspecify.annotations.Nullable;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.Storage;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,28 +29,39 @@ public final class DiskMonitor {
 
   private final NodeServices node;
   private final EventLoop loop;
-  private @Nullable DiskReport report;
+  private final DiskReservations reservations;
   private Runnable stateListener = () -> {};
+  private DiskState loggedState = DiskState.SUFFICIENT;
   private long retainedWalBytes;
 
   public DiskMonitor(NodeServices node) {
     this.node = node;
     loop = node.runtime().getEventLoop(0);
+    reservations = node.diskReservations();
+  }
+
+  /** Blocks. */
+  public static DiskMeasurement measureDisk(
+      Disk disk, Storage storage, ReplicationOptions options) {
+    return new DiskMeasurement(
+        storage.measureSize(), disk.getFreeBytes(), 2 * options.checkpointWalBytes());
   }
 
   public void start() {
     long reclaimableBytes = Math.max(0, retainedWalBytes - getMinRetainedWalBytes());
-    loop.executeBlocking(() -> measureUsage(reclaimableBytes))
+    loop.executeBlocking(() -> updateMeasurement(reclaimableBytes))
         .onValue(
-            usage -> {
-              recordUsage(usage);
+            _ -> {
+              handleReport(getReport());
               loop.schedule(INTERVAL_MILLIS, this::start);
             });
   }
 
-  /** Returns null until the first measurement has finished. */
-  public @Nullable DiskReport getReport() {
-    return report;
+  public DiskReport getReport() {
+    DiskReport report = reservations.getReport();
+    return node.runtime().getClusterVersion().isActive(ClusterFeature.DISK_RESERVATIONS)
+        ? report
+        : new DiskReport(report.state(), report.usage(), List.of());
   }
 
   /** Runs {@code listener} after each change of the state. */
@@ -61,12 +78,14 @@ public final class DiskMonitor {
     return retainedWalBytes;
   }
 
-  /** The retained WAL may take half of the space that the store could grow by. */
+  /**
+   * The retained WAL may take half of the space that the store could grow by, unless a snapshot or
+   * a catch-up waits for that space.
+   */
   long computeMaxRetainedWalBytes() {
+    DiskUsage usage = reservations.getReport().usage();
     long spareBytes =
-        report == null
-            ? Long.MAX_VALUE
-            : report.usage().computeCapacityBytes() - report.usage().dataBytes();
+        reservations.isWalSpaceNeeded() ? 0 : usage.computeCapacityBytes() - usage.dataBytes();
     return Math.clamp(spareBytes / 2, getMinRetainedWalBytes(), node.options().retainedWalBytes());
   }
 
@@ -75,20 +94,19 @@ public final class DiskMonitor {
     return Math.min(node.options().checkpointWalBytes() / 2, node.options().retainedWalBytes());
   }
 
-  private DiskUsage measureUsage(long reclaimableBytes) {
-    StorageSize size = node.storage().measureSize();
-    long freeBytes = node.runtime().getDisk().getFreeBytes();
-    node.storage().limitCompactionSpace(freeBytes);
-    return new DiskUsage(
-        size.dataBytes(),
-        freeBytes + size.fileBytes() - size.dataBytes() + reclaimableBytes,
-        2 * node.options().checkpointWalBytes());
+  private Unit updateMeasurement(long reclaimableBytes) {
+    reservations.beginMeasurement();
+    reservations.finishMeasurement(
+        measureDisk(node.runtime().getDisk(), node.storage(), node.options()), reclaimableBytes);
+    node.storage().limitCompactionSpace(Math.max(0, reservations.computeUnreservedBytes()));
+    return Unit.VALUE;
   }
 
-  private void recordUsage(DiskUsage usage) {
-    DiskState previous = report == null ? DiskState.SUFFICIENT : report.state();
-    DiskState state = usage.computeState(previous);
-    report = new DiskReport(state, usage);
+  private void handleReport(DiskReport report) {
+    DiskUsage usage = report.usage();
+    DiskState state = report.state();
+    DiskState previous = loggedState;
+    loggedState = state;
     if (state != DiskState.SUFFICIENT) {
       node.storage()
           .startFullCompaction(state == DiskState.FULL ? FULL_PAUSE_RATIO : LOW_PAUSE_RATIO);

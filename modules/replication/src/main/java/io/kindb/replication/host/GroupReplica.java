@@ -159,9 +159,14 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   @Override
-  public Offer createSnapshotOffer(long transferId) {
+  public Offer createSnapshotOffer(long transferId, long estimatedBytes) {
     long index = log.getCompactedIndex();
-    return new Offer(transferId, getGroupId(), log.getEntryId(index), raft.listTermStarts(index));
+    return new Offer(
+        transferId,
+        getGroupId(),
+        log.getEntryId(index),
+        raft.listTermStarts(index),
+        estimatedBytes);
   }
 
   @Override

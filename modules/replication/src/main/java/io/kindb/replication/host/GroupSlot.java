@@ -132,7 +132,8 @@ final class GroupSlot {
       replica.updateRaft(
           raft -> raft.checkSnapshotHistory(offer.termStarts(), offer.compactedId()));
     }
-    return needsSnapshot(offer.compactedId());
+    return needsSnapshot(offer.compactedId())
+        || (replica != null && replica.getRaft().isCatchUpPaused());
   }
 
   private boolean needsSnapshot(EntryId entryId) {

@@ -66,6 +66,8 @@ public final class LoopHost implements ReplicaHost {
     new SnapshotReceiver(
             loop,
             services.node.runtime().getDisk(),
+            services.node.storage(),
+            services.node.diskReservations(),
             services.node.options().maxConcurrentSnapshots(),
             slots)
         .start();

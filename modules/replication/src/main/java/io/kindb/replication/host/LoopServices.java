@@ -43,8 +43,11 @@ final class LoopServices {
     scheduler = new ReplicaScheduler(loop, node.options());
     CatchUpThrottle throttle = node.catchUpThrottle();
     entrySender = new EntrySender(node, loop, links, throttle);
-    snapshotSender = new SnapshotSender(node.runtime(), loop, session, throttle, node.options());
-    snapshotLoader = new SnapshotLoader(loop, throttle, node.runtime().getDisk(), session);
+    snapshotSender =
+        new SnapshotSender(node.runtime(), loop, node.storage(), throttle, node.options());
+    snapshotLoader =
+        new SnapshotLoader(
+            loop, throttle, node.runtime().getDisk(), node.diskReservations(), session);
   }
 
   /** Answers {@code request} for a group without a replica. */

@@ -4,6 +4,7 @@ import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.StateMachine;
 import io.kindb.replication.snapshot.CatchUpThrottle;
+import io.kindb.replication.snapshot.DiskReservations;
 import io.kindb.replication.store.DivergenceMarkers;
 import io.kindb.replication.store.StoreIdentity;
 import io.kindb.replication.wal.WriteAheadLog;
@@ -20,6 +21,7 @@ public record NodeServices(
     StoreIdentity identity,
     DivergenceMarkers divergenceMarkers,
     CatchUpThrottle catchUpThrottle,
+    DiskReservations diskReservations,
     StateMachine.Factory stateMachineFactory,
     Consumer<InvalidStoreException> invalidStoreListener) {
 

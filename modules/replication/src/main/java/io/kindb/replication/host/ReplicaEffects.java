@@ -4,6 +4,7 @@ import io.kindb.replication.raft.CatchUp;
 import io.kindb.replication.raft.LogEntry;
 import io.kindb.replication.raft.RaftContext;
 import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.snapshot.DiskPriority;
 import io.kindb.replication.store.GroupJournal;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,12 @@ final class ReplicaEffects implements RaftContext {
   @Override
   public boolean isDiskBacklogged() {
     return services.walWriter.isBacklogged();
+  }
+
+  @Override
+  public boolean tryReserveDiskSpace(long byteCount, boolean isNeededForQuorum) {
+    DiskPriority priority = DiskPriority.select(groupId, /* hasReplica= */ true, isNeededForQuorum);
+    return services.node.diskReservations().tryReserveEntries(byteCount, priority);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.snapshot.DiskPriority;
 import io.kindb.replication.snapshot.SnapshotHeader;
 import io.kindb.replication.snapshot.SnapshotReceiver;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
@@ -77,6 +78,15 @@ final class SlotTable implements PeerLinks.Listener, SnapshotReceiver.Target {
         && services.snapshotLoader.getPendingCount()
             < services.node.options().maxConcurrentSnapshots()
         && (slot == null || slot.acceptOffer(offer));
+  }
+
+  @Override
+  public DiskPriority getDiskPriority(int groupId) {
+    GroupReplica replica = findReplica(groupId);
+    return DiskPriority.select(
+        groupId,
+        /* hasReplica= */ replica != null,
+        /* isNeededForQuorum= */ replica != null && replica.getRaft().isNeededForQuorum());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.kindb.replication.host;
 
 import io.kindb.replication.snapshot.CatchUpThrottle;
+import io.kindb.replication.snapshot.DiskReservations;
 import io.kindb.replication.snapshot.GroupRange;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.runtime.Disk;
@@ -26,16 +27,23 @@ final class SnapshotLoader {
   private final EventLoop loop;
   private final CatchUpThrottle throttle;
   private final Disk disk;
+  private final DiskReservations reservations;
   private final StorageSession session;
   private final AtomicLong loadedBytes = new AtomicLong();
   private final List<SnapshotFile> loadedFiles = new ArrayList<>();
   private Promise<Unit> lastLoad = Promise.done();
   private int pendingCount;
 
-  SnapshotLoader(EventLoop loop, CatchUpThrottle throttle, Disk disk, StorageSession session) {
+  SnapshotLoader(
+      EventLoop loop,
+      CatchUpThrottle throttle,
+      Disk disk,
+      DiskReservations reservations,
+      StorageSession session) {
     this.loop = loop;
     this.throttle = throttle;
     this.disk = disk;
+    this.reservations = reservations;
     this.session = session;
   }
 
@@ -107,6 +115,7 @@ final class SnapshotLoader {
   }
 
   private void recordLoaded(SnapshotFile file) {
+    reservations.recordInstallation(file.getFileId());
     loadedFiles.add(file);
     loadedBytes.addAndGet(file.getOffset());
   }

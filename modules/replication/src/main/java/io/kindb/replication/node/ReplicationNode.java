@@ -15,6 +15,8 @@ import io.kindb.replication.host.LoopHost;
 import io.kindb.replication.host.NodeServices;
 import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.snapshot.CatchUpThrottle;
+import io.kindb.replication.snapshot.DiskMeasurement;
+import io.kindb.replication.snapshot.DiskReservations;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.replication.store.DivergenceMarkers;
@@ -58,6 +60,7 @@ public final class ReplicationNode implements AutoCloseable {
       Consumer<InvalidStoreException> invalidStoreListener,
       RecoveredStore store) {
     this.invalidStoreListener = invalidStoreListener;
+    DiskMeasurement measurement = DiskMonitor.measureDisk(runtime.getDisk(), storage, options);
     services =
         new NodeServices(
             runtime,
@@ -67,6 +70,7 @@ public final class ReplicationNode implements AutoCloseable {
             store.identity(),
             new DivergenceMarkers(runtime.getDisk()),
             new CatchUpThrottle(runtime.getEventLoops().size()),
+            new DiskReservations(measurement),
             factory,
             this::invalidate);
     identity = store.identity();
@@ -106,6 +110,7 @@ public final class ReplicationNode implements AutoCloseable {
             runtime.getClusterVersion().getCommitted());
     try {
       SnapshotFile.deleteOtherFiles(runtime.getDisk(), store.listSnapshotFileIds());
+      store.wal().deleteSurplusSpares();
       var node =
           new ReplicationNode(
               runtime, storage, options, stateMachineFactory, invalidStoreListener, store);
@@ -195,8 +200,8 @@ public final class ReplicationNode implements AutoCloseable {
         });
   }
 
-  /** Returns null until the disk has been measured. Called on loop 0. */
-  public @Nullable DiskReport getDiskReport() {
+  /** Called on loop 0. */
+  public DiskReport getDiskReport() {
     return diskMonitor.getReport();
   }
 

@@ -3,9 +3,11 @@ package io.kindb.replication.raft;
 import io.kindb.replication.Configuration;
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.AppendDeclined;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
 import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
+import io.kindb.runtime.ClusterFeature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class Follower {
   /** The first uncommitted {@link Rejoin} of this boot that the leader has sent. */
   private long rejoinIndex = NO_REJOIN;
 
+  private boolean isCatchUpPaused;
   private int stalledTicks;
   private @Nullable Configuration checkedConfiguration;
   private boolean isLeaderVoter;
@@ -38,6 +41,10 @@ final class Follower {
     return leaderNodeId;
   }
 
+  boolean isCatchUpPaused() {
+    return isCatchUpPaused;
+  }
+
   void handleAppend(Append append) {
     if (state.context.isDiskBacklogged()) {
       return;
@@ -48,6 +55,13 @@ final class Follower {
       return;
     }
     List<LogEntry> entries = append.entries();
+    if (!entries.isEmpty()) {
+      isCatchUpPaused = !tryReserveDiskSpace(append);
+      if (isCatchUpPaused) {
+        declineAppend();
+        return;
+      }
+    }
     long index = append.previousIndex();
     for (int i = 0; i < entries.size(); i++) {
       LogEntry entry = entries.get(i);
@@ -106,6 +120,27 @@ final class Follower {
       state.endSuspicion();
     } else if (rejoin != null) {
       rejoinIndex = Math.min(rejoinIndex, index);
+    }
+  }
+
+  /**
+   * Only a replica that is behind is sent committed entries. No client waits for them, and the
+   * refusal of writes to a full disk does not limit them.
+   */
+  private boolean tryReserveDiskSpace(Append append) {
+    List<LogEntry> entries = append.entries();
+    long committedCount = Math.min(entries.size(), append.commitIndex() - append.previousIndex());
+    long byteCount = 0;
+    for (int i = 0; i < committedCount; i++) {
+      byteCount += entries.get(i).payload().length;
+    }
+    return byteCount == 0
+        || state.context.tryReserveDiskSpace(byteCount, state.isNeededForQuorum());
+  }
+
+  private void declineAppend() {
+    if (ClusterFeature.DISK_RESERVATIONS.isActiveIn(state.context.getClusterVersion())) {
+      state.context.send(leaderNodeId, new AppendDeclined(state.getTerm()));
     }
   }
 

@@ -24,6 +24,9 @@ final class MemberProgress {
   private static final int ENTRY_OVERHEAD_BYTES = 32;
   private static final int PROBE_INTERVAL_TICKS = 2;
 
+  /** Delays the next probe of a member without disk space, since each reads a batch in vain. */
+  private static final int DECLINE_BACKOFF_TICKS = 40;
+
   /** An initial voter that has no replica is probably about to bootstrap it. */
   private static final int BOOTSTRAP_PROBE_COUNT = 30;
 
@@ -50,6 +53,7 @@ final class MemberProgress {
   private final RaftLog log;
   private Mode mode = Mode.PIPELINING;
   private @Nullable CatchUp catchUp;
+  private boolean isSnapshotCatchUp;
   private long nextIndex;
 
   /** The last entry that was sent in a deferrable append with no probe after it, or zero. */
@@ -207,6 +211,13 @@ final class MemberProgress {
     }
   }
 
+  void handleDeclined() {
+    if (mode != Mode.CATCHING_UP || !isSnapshotCatchUp) {
+      requestSnapshot();
+    }
+    stalledTicks = -DECLINE_BACKOFF_TICKS;
+  }
+
   void handleAbsent() {
     if (mode != Mode.CATCHING_UP) {
       forgetLog();
@@ -280,6 +291,7 @@ final class MemberProgress {
   private void requestSnapshot() {
     if (log.getCommittedConfiguration().isMember(nodeId)) {
       state.context.sendSnapshot(beginCatchUp());
+      isSnapshotCatchUp = true;
     } else {
       resetToProbing();
     }
@@ -287,6 +299,7 @@ final class MemberProgress {
 
   private CatchUp beginCatchUp() {
     mode = Mode.CATCHING_UP;
+    isSnapshotCatchUp = false;
     catchUp = new CatchUp(this, nextIndex);
     return catchUp;
   }

@@ -34,6 +34,11 @@ public interface RaftContext {
   /** Returns whether so much is waiting for the disk that the replica must not take on more. */
   boolean isDiskBacklogged();
 
+  /** Returns whether the disk can take {@code byteCount} of entries that are already committed. */
+  default boolean tryReserveDiskSpace(long byteCount, boolean isNeededForQuorum) {
+    return true;
+  }
+
   boolean isReachable(int nodeId);
 
   /** Returns whether deferrable messages wait for other frames. */

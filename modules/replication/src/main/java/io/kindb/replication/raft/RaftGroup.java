@@ -4,6 +4,7 @@ import io.kindb.replication.Configuration;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.AppendDeclined;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
 import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.CommitNotice;
@@ -120,6 +121,15 @@ public final class RaftGroup {
 
   public boolean isDiverged() {
     return state.isDiverged;
+  }
+
+  /** Returns whether the replica had no disk space for the last entries of its leader. */
+  public boolean isCatchUpPaused() {
+    return follower != null && follower.isCatchUpPaused();
+  }
+
+  public boolean isNeededForQuorum() {
+    return state.isNeededForQuorum();
   }
 
   /** Returns whether the replica is a suspect voter that waits for no unreachable node. */
@@ -260,7 +270,7 @@ public final class RaftGroup {
       case ConfirmRequest request ->
           state.context.send(source, new ConfirmResponse(request.term(), request.round()));
       case ReplicaAbsent _ when isFollowing(source) -> abandonLeader();
-      case ConfirmResponse _, AppendStored _, AppendRejected _, ReplicaAbsent _ ->
+      case ConfirmResponse _, AppendStored _, AppendRejected _, AppendDeclined _, ReplicaAbsent _ ->
           handleResponse(source, message);
       case VoteRequest _ when state.isSuspect -> handleLeaderlessPeer(source);
       case VoteRequest request -> handleVoteRequest(source, request);
@@ -302,6 +312,8 @@ public final class RaftGroup {
       checkQuorum();
     } else if (response instanceof AppendRejected rejected) {
       peer.handleRejected(rejected.previousIndex(), rejected.hint());
+    } else if (response instanceof AppendDeclined) {
+      peer.handleDeclined();
     } else {
       peer.handleAbsent();
     }
@@ -338,6 +350,7 @@ public final class RaftGroup {
           AppendStored _,
           RecoveryGranted _,
           AppendRejected _,
+          AppendDeclined _,
           CommitNotice _,
           ConfirmResponse _,
           VoteGranted _,

@@ -121,6 +121,12 @@ public sealed interface RaftMessage extends Deferrable {
   /** The sender has no replica of the group. */
   record ReplicaAbsent(long term) implements RaftMessage {}
 
+  /**
+   * The sender has no disk space for the committed entries that it lacks. A snapshot may still fit,
+   * since it omits what has been deleted or overwritten. Sent from cluster version 6 on.
+   */
+  record AppendDeclined(long term) implements RaftMessage {}
+
   /** The group's replicas disagree about a committed entry. Sent from cluster version 4 on. */
   record Diverged(long term) implements RaftMessage {}
 

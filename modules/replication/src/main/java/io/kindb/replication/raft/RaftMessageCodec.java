@@ -2,6 +2,7 @@ package io.kindb.replication.raft;
 
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.AppendDeclined;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
 import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.CommitNotice;
@@ -51,6 +52,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
   private static final int APPEND_STORED = 19;
   private static final int RECOVERY_REQUEST = 20;
   private static final int RECOVERY_GRANTED = 21;
+  private static final int APPEND_DECLINED = 22;
 
   private static final Codec<RecoveryRound> ROUND_CODEC = RecordCodec.create(RecoveryRound.class);
 
@@ -86,6 +88,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
           committedId.write(writeHeader(writer, REMOVAL_NOTICE, term));
       case MembershipQuery(long term) -> writeHeader(writer, MEMBERSHIP_QUERY, term);
       case Diverged(long term) -> writeHeader(writer, DIVERGED, term);
+      case AppendDeclined(long term) -> writeHeader(writer, APPEND_DECLINED, term);
       case StaleTerm(long term) -> writeHeader(writer, STALE_TERM, term);
       case ReplicaAbsent(long term) -> writeHeader(writer, REPLICA_ABSENT, term);
       case LogQuery(long term) -> writeHeader(writer, LOG_QUERY, term);
@@ -132,6 +135,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case REMOVAL_NOTICE -> new RemovalNotice(term, EntryId.read(reader));
       case MEMBERSHIP_QUERY -> new MembershipQuery(term);
       case DIVERGED -> new Diverged(term);
+      case APPEND_DECLINED -> new AppendDeclined(term);
       case STALE_TERM -> new StaleTerm(term);
       case REPLICA_ABSENT -> new ReplicaAbsent(term);
       case LOG_QUERY -> new LogQuery(term);

@@ -2,6 +2,7 @@ package io.kindb.replication.raft;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 
+import io.kindb.replication.Configuration;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Network;
 import java.util.Collection;
@@ -101,6 +102,13 @@ final class RaftState {
 
   void saveEntry(long index, LogEntry entry) {
     log.putEntry(index, entry, context.persistEntry(index, entry, log.getCommitIndex()));
+  }
+
+  /** Returns whether this is a voter without which the reachable ones are no majority. */
+  boolean isNeededForQuorum() {
+    Configuration configuration = log.getLatestConfiguration();
+    return configuration.isVoter(localNodeId)
+        && !configuration.hasQuorum(nodeId -> nodeId != localNodeId && isReachable(nodeId));
   }
 
   boolean isReachable(int nodeId) {

@@ -29,6 +29,7 @@ public final class SnapshotFile {
   private static final int CHUNKS_PER_STEP = 16;
 
   private final Disk disk;
+  private final long fileId;
   private final String name;
   private Disk.@Nullable DiskFile file;
   private long offset;
@@ -37,6 +38,7 @@ public final class SnapshotFile {
 
   public SnapshotFile(Disk disk, long fileId) {
     this.disk = disk;
+    this.fileId = fileId;
     this.name = DIRECTORY + "/" + HexFormat.of().toHexDigits(fileId);
   }
 
@@ -45,6 +47,10 @@ public final class SnapshotFile {
     var names = new ArrayList<>(disk.listFiles(DIRECTORY));
     keptFileIds.forEach(fileId -> names.remove(new SnapshotFile(disk, fileId).name));
     names.forEach(disk::deleteFile);
+  }
+
+  public long getFileId() {
+    return fileId;
   }
 
   /** Returns the number of bytes written or read so far. */

@@ -7,16 +7,22 @@ import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.WorkClass;
+import io.kindb.storage.Storage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Stages the incoming snapshots of one event loop: a limited number, and one per group. */
+/**
+ * Stages the incoming snapshots of one event loop: a limited number, one per group, and each only
+ * as far as it has reserved disk space.
+ */
 public final class SnapshotReceiver {
   /** The loop's replicas. */
   public interface Target {
     /** Returns whether the group needs the offered snapshot, and could install it now. */
     boolean needsSnapshot(Offer offer);
+
+    DiskPriority getDiskPriority(int groupId);
 
     /** Takes over the complete, durable file and returns true, or declines the snapshot. */
     boolean installSnapshot(int groupId, SnapshotHeader header, long fileId);
@@ -24,13 +30,23 @@ public final class SnapshotReceiver {
 
   private final EventLoop loop;
   private final Disk disk;
+  private final Storage storage;
+  private final DiskReservations reservations;
   private final int maxTransferCount;
   private final Target target;
   private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
 
-  public SnapshotReceiver(EventLoop loop, Disk disk, int maxTransferCount, Target target) {
+  public SnapshotReceiver(
+      EventLoop loop,
+      Disk disk,
+      Storage storage,
+      DiskReservations reservations,
+      int maxTransferCount,
+      Target target) {
     this.loop = loop;
     this.disk = disk;
+    this.storage = storage;
+    this.reservations = reservations;
     this.maxTransferCount = maxTransferCount;
     this.target = target;
   }
@@ -46,14 +62,25 @@ public final class SnapshotReceiver {
   private Promise<Boolean> handleRequest(SnapshotRequest request) {
     Transfer transfer = transfers.get(request.transferId());
     return switch (request) {
-      case Offer offer -> Promise.of(transfer != null || acceptOffer(offer));
+      case Offer offer -> transfer == null ? handleOffer(offer) : Promise.of(true);
       case Chunk chunk -> transfer == null ? Promise.of(false) : transfer.handleChunk(chunk);
       case Finish finish -> transfer == null ? Promise.of(false) : transfer.handleFinish(finish);
     };
   }
 
+  private Promise<Boolean> handleOffer(Offer offer) {
+    int groupId = offer.groupId();
+    if (target.getDiskPriority(groupId) != DiskPriority.CATCH_UP) {
+      return Promise.of(acceptOffer(offer, /* replacedBytes= */ 0));
+    }
+    return loop.executeBlocking(() -> storage.estimateGroupBytes(groupId))
+        .map(
+            replacedBytes ->
+                transfers.containsKey(offer.transferId()) || acceptOffer(offer, replacedBytes));
+  }
+
   /** A new offer for a group replaces the previous transfer, whose sender may be gone. */
-  private boolean acceptOffer(Offer offer) {
+  private boolean acceptOffer(Offer offer, long replacedBytes) {
     if (!target.needsSnapshot(offer)) {
       return false;
     }
@@ -65,7 +92,17 @@ public final class SnapshotReceiver {
     if (transfers.size() >= maxTransferCount) {
       return false;
     }
-    transfers.put(offer.transferId(), new Transfer(offer));
+    long fileId = loop.getRandom().nextLong();
+    var request =
+        new DiskReservations.Request(
+            offer.groupId(),
+            target.getDiskPriority(offer.groupId()),
+            offer.estimatedBytes(),
+            replacedBytes);
+    if (!reservations.tryReserveSnapshot(fileId, request)) {
+      return false;
+    }
+    transfers.put(offer.transferId(), new Transfer(offer, fileId));
     return true;
   }
 
@@ -73,16 +110,18 @@ public final class SnapshotReceiver {
     private final Offer offer;
 
     /** Not the transfer id: a duplicated offer must not reopen a file that is being installed. */
-    private final long fileId = loop.getRandom().nextLong();
+    private final long fileId;
 
-    private final SnapshotFile file = new SnapshotFile(disk, fileId);
+    private final SnapshotFile file;
     private EventLoop.Timer expiry = scheduleExpiry();
     private Promise<Boolean> lastStep = Promise.of(true);
     private long sizeBytes;
     private boolean isFinishing;
 
-    Transfer(Offer offer) {
+    Transfer(Offer offer, long fileId) {
       this.offer = offer;
+      this.fileId = fileId;
+      file = new SnapshotFile(disk, fileId);
     }
 
     /**
@@ -93,7 +132,8 @@ public final class SnapshotReceiver {
       if (chunk.offset() != sizeBytes || isFinishing) {
         return lastStep;
       }
-      if (!chunk.isFragment() && !SnapshotChunks.isIntact(chunk.bytes())) {
+      if ((!chunk.isFragment() && !SnapshotChunks.isIntact(chunk.bytes()))
+          || !reservations.tryStageBytes(fileId, chunk.bytes().length)) {
         abandon();
         return Promise.of(false);
       }
@@ -116,7 +156,7 @@ public final class SnapshotReceiver {
     void abandon() {
       expiry.cancel();
       transfers.remove(offer.transferId());
-      runFileStep(file::delete);
+      runFileStep(file::delete).onValue(_ -> reservations.recordDeletion(fileId));
     }
 
     private void install(SnapshotHeader header) {

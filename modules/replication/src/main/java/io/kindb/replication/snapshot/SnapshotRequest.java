@@ -16,10 +16,18 @@ public sealed interface SnapshotRequest {
   /** Returns a random number that also names the recipient's file. */
   long transferId();
 
-  /** A recipient that has {@code compactedId} can catch up from the sender's log, and declines. */
+  /**
+   * A recipient that has {@code compactedId} can catch up from the sender's log, and declines.
+   *
+   * @param estimatedBytes the disk space of the sender's replica, or 0 if it is unknown
+   */
   @Tag(1)
   record Offer(
-      long transferId, int groupId, EntryId compactedId, @Since(5) List<EntryId> termStarts)
+      long transferId,
+      int groupId,
+      EntryId compactedId,
+      @Since(5) List<EntryId> termStarts,
+      @Since(6) long estimatedBytes)
       implements SnapshotRequest {}
 
   /** {@code bytes} is a chunk in the format of {@link SnapshotChunks}, or a fragment of one. */

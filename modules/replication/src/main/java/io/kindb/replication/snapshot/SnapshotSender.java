@@ -12,6 +12,7 @@ import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
+import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ public final class SnapshotSender {
   public interface Source {
     int getGroupId();
 
-    Offer createSnapshotOffer(long transferId);
+    Offer createSnapshotOffer(long transferId, long estimatedBytes);
 
     /** Describes the state that the loop's storage session shows at this moment. */
     SnapshotHeader createSnapshotHeader();
@@ -47,6 +48,7 @@ public final class SnapshotSender {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
+  private final Storage storage;
   private final StorageSession session;
   private final CatchUpThrottle throttle;
   private final ReplicationOptions options;
@@ -56,12 +58,13 @@ public final class SnapshotSender {
   public SnapshotSender(
       NodeRuntime runtime,
       EventLoop loop,
-      StorageSession session,
+      Storage storage,
       CatchUpThrottle throttle,
       ReplicationOptions options) {
     this.runtime = runtime;
     this.loop = loop;
-    this.session = session;
+    this.storage = storage;
+    session = storage.getSession(loop);
     this.throttle = throttle;
     this.options = options;
   }
@@ -124,8 +127,22 @@ public final class SnapshotSender {
     }
 
     Promise<Boolean> run() {
-      return call(source.createSnapshotOffer(transferId), OFFER_TIMEOUT_MILLIS)
+      return estimateBytes()
+          .then(this::sendOffer)
           .then(isOpen -> isOpen ? sendState() : Promise.of(false));
+    }
+
+    private Promise<Long> estimateBytes() {
+      int groupId = source.getGroupId();
+      return runtime.getClusterVersion().isActive(ClusterFeature.DISK_RESERVATIONS)
+          ? loop.executeBlocking(() -> storage.estimateGroupBytes(groupId))
+          : Promise.of(0L);
+    }
+
+    private Promise<Boolean> sendOffer(long estimatedBytes) {
+      return catchUp.isCurrent()
+          ? call(source.createSnapshotOffer(transferId, estimatedBytes), OFFER_TIMEOUT_MILLIS)
+          : Promise.of(false);
     }
 
     private Promise<Boolean> sendState() {

@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
  * write if it is the last one, and corruption if any frame follows it.
  */
 final class WalRecovery {
-  private record StoredFrame(Disk.DiskFile file, long offset, int length) {
+  private record StoredFrame(SegmentFiles.Segment segment, long offset, int length) {
     /**
      * Makes a frame durable that may be in the page cache only. A sync alone would not do after a
      * failed one, because Linux marks the pages that it could not write as clean.
      */
     void rewrite() {
-      file.write(offset, file.read(offset, length), 0, length);
-      file.sync();
+      try (Disk.DiskFile file = segment.openFile()) {
+        file.write(offset, file.read(offset, length), 0, length);
+        file.sync();
+      }
     }
   }
 
@@ -86,7 +88,7 @@ final class WalRecovery {
       if (position >= replayPosition) {
         visitRecords(bytes, offset + FrameFormat.HEADER_BYTES, offset + length, basePosition);
       }
-      lastFrame = new StoredFrame(segment.file(), offset, length);
+      lastFrame = new StoredFrame(segment, offset, length);
       offset += length;
       position += length;
     }

@@ -88,11 +88,9 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Ignores other files, such as a .keep, unless they have been reused as segments. */
   public static boolean hasOwnSegments(Disk disk, int salt) {
     for (String name : disk.listFiles(SegmentFiles.DIRECTORY)) {
-      try (Disk.DiskFile file = disk.openFile(name)) {
-        if (name.endsWith(".wal")
-            || new SegmentFiles.Segment(name, file).readBasePosition(new FrameFormat(salt)) >= 0) {
-          return true;
-        }
+      if (name.endsWith(".wal")
+          || new SegmentFiles.Segment(name, disk).readBasePosition(new FrameFormat(salt)) >= 0) {
+        return true;
       }
     }
     return false;
@@ -134,6 +132,13 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Blocks to release the segments that lie wholly below {@code position}. */
   public void reclaimSegments(long position) {
     segments.reclaimSegments(position);
+  }
+
+  /**
+   * Blocks to delete the segments that an earlier process had retained, apart from a few spares.
+   */
+  public void deleteSurplusSpares() {
+    segments.deleteSurplusSpares();
   }
 
   @Override

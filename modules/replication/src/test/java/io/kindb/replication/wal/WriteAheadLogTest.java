@@ -18,7 +18,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,28 @@ final class WriteAheadLogTest {
     restart(disk, 0);
     assertThat(recoveredTexts).isEqualTo(texts);
     assertThat(positions).map(position -> wal.readRecord(position).readString()).isEqualTo(texts);
+  }
+
+  @Test
+  void retainedSegmentsHoldNoOpenFile() {
+    var openCount = new AtomicInteger();
+    Disk countingDisk = createCountingDisk(openCount);
+    restart(countingDisk, 0);
+    List<String> texts =
+        IntStream.range(0, 100).mapToObj(index -> "a".repeat(150) + index).toList();
+    List<Long> positions = texts.stream().map(this::appendDurably).toList();
+    assertThat(disk.listFiles("wal")).hasSize(100);
+    assertThat(openCount).hasValue(1);
+
+    assertThat(positions).map(position -> wal.readRecord(position).readString()).isEqualTo(texts);
+    assertThat(openCount).hasValue(1 + SegmentFiles.MAX_IDLE_READER_COUNT);
+    wal.close();
+    restart(countingDisk, 0);
+    assertThat(openCount).hasValue(0);
+
+    positions.forEach(wal::readRecord);
+    wal.reclaimSegments(positions.getLast());
+    assertThat(openCount).hasValue(1);
   }
 
   @Test
@@ -217,6 +241,28 @@ final class WriteAheadLogTest {
   private void flipByte(String name, long offset) {
     Disk.DiskFile file = disk.openFile(name);
     file.write(offset, new byte[] {(byte) ~file.read(offset, 1)[0]}, 0, 1);
+  }
+
+  private Disk createCountingDisk(AtomicInteger openCount) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(disk, arguments);
+              return result instanceof Disk.DiskFile file ? countFile(file, openCount) : result;
+            });
+  }
+
+  private static Object countFile(Disk.DiskFile file, AtomicInteger openCount) {
+    openCount.incrementAndGet();
+    return Proxy.newProxyInstance(
+        Disk.class.getClassLoader(),
+        new Class<?>[] {Disk.DiskFile.class},
+        (_, method, arguments) -> {
+          openCount.addAndGet(method.getName().equals("close") ? -1 : 0);
+          return method.invoke(file, arguments);
+        });
   }
 
   private Disk createDiskWithFailingSync() {

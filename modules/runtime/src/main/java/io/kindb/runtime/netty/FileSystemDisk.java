@@ -74,6 +74,16 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public DiskFile openExistingFile(String name) {
+    Path path = root.resolve(name);
+    try {
+      return new FileSystemFile(path, FileChannel.open(path, READ, WRITE));
+    } catch (IOException exception) {
+      throw createFailure("open", path, exception);
+    }
+  }
+
+  @Override
   public void deleteFile(String name) {
     Path path = root.resolve(name);
     try {

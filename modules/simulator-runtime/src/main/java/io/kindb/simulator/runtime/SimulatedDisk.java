@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.runtime.Disk;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ final class SimulatedDisk implements Disk {
   private long remainingOperationCount = Long.MAX_VALUE;
   private boolean accessForbidden;
   private LongSupplier availableBytes = () -> 0;
+  private BooleanSupplier isCapacityEnforced = () -> false;
 
   SimulatedDisk(RandomGenerator random, Map<String, byte[]> volatileFiles) {
     this.random = random;
@@ -46,6 +50,16 @@ final class SimulatedDisk implements Disk {
   public DiskFile openFile(String name) {
     checkAccess();
     return filesByName.computeIfAbsent(name, _ -> createFile(new byte[0]));
+  }
+
+  @Override
+  public DiskFile openExistingFile(String name) {
+    checkAccess();
+    SimulatedFile file = filesByName.get(name);
+    if (file == null) {
+      throw new UncheckedIOException(new NoSuchFileException(name));
+    }
+    return file;
   }
 
   @Override
@@ -149,6 +163,15 @@ final class SimulatedDisk implements Disk {
   /** {@code supplier} returns the capacity that the store leaves to the files. */
   void setAvailableBytes(LongSupplier supplier) {
     availableBytes = supplier;
+  }
+
+  void setCapacityCheck(BooleanSupplier isEnforced) {
+    isCapacityEnforced = isEnforced;
+  }
+
+  void checkCapacity() {
+    long freeBytes = isCapacityEnforced.getAsBoolean() ? getFreeBytes() : 0;
+    checkInvariant(freeBytes >= 0, "the disk has overflowed: freeBytes=%d", freeBytes);
   }
 
   void loseUnsyncedWrites() {

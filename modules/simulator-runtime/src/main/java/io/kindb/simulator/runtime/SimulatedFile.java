@@ -60,6 +60,7 @@ final class SimulatedFile implements Disk.DiskFile {
   @Override
   public void sync() {
     disk.countOperation();
+    disk.checkCapacity();
     markSynced();
   }
 

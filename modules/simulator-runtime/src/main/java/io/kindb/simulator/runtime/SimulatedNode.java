@@ -51,6 +51,7 @@ public final class SimulatedNode {
   private int maxClusterVersion = ClusterVersion.LATEST;
   private long memoryBudgetBytes = 64 << 20;
   private long diskCapacityBytes = DEFAULT_DISK_CAPACITY_BYTES;
+  private boolean isDiskCapacityEnforced;
   private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
   private int storageMissPercent;
@@ -228,9 +229,18 @@ public final class SimulatedNode {
     memoryBudgetBytes = capacityBytes;
   }
 
-  /** Changes the free space that the disk reports. No write fails for lack of space. */
+  /** Changes the free space that the disk reports. */
   public void setDiskCapacityBytes(long capacityBytes) {
     diskCapacityBytes = capacityBytes;
+  }
+
+  /** Makes it a defect if a file is synced while the files and the store exceed the capacity. */
+  public void enforceDiskCapacity() {
+    isDiskCapacityEnforced = true;
+  }
+
+  boolean isDiskCapacityEnforced() {
+    return isDiskCapacityEnforced;
   }
 
   long getDiskCapacityBytes() {

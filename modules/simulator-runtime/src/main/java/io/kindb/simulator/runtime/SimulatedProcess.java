@@ -47,6 +47,7 @@ public final class SimulatedProcess implements NodeContext {
     this.memoryBudget = new MemoryBudget(node.getMemoryBudgetBytes());
     this.storage = storage;
     disk.setAvailableBytes(() -> node.getDiskCapacityBytes() - storage.measureSize().fileBytes());
+    disk.setCapacityCheck(node::isDiskCapacityEnforced);
     this.random = random;
     this.clusterVersion = new ClusterVersion(node.getMaxClusterVersion());
     this.addressBook = new AddressBook(node.getAddress());

@@ -24,6 +24,12 @@ final class SpaceManager implements AutoCloseable {
   /** The space that compactions leave to the log. */
   private static final long COMPACTION_MARGIN_BYTES = 16 << 20;
 
+  /**
+   * RocksDB fails the database when a flush exceeds the allowed space, but starts a compaction only
+   * if the compaction buffer fits too. Adding this to both leaves a limit on compactions alone.
+   */
+  private static final long LIMIT_OFFSET_BYTES = 1L << 60;
+
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final RocksDB database;
@@ -44,7 +50,7 @@ final class SpaceManager implements AutoCloseable {
   SpaceManager(RocksDB database, SstFileManager fileManager) {
     this.database = database;
     this.fileManager = fileManager;
-    fileManager.setCompactionBufferSize(COMPACTION_MARGIN_BYTES);
+    fileManager.setCompactionBufferSize(LIMIT_OFFSET_BYTES + COMPACTION_MARGIN_BYTES);
   }
 
   StorageSize measureSize() {
@@ -78,7 +84,8 @@ final class SpaceManager implements AutoCloseable {
   }
 
   void limitCompactionSpace(long freeBytes) {
-    fileManager.setMaxAllowedSpaceUsage(fileManager.getTotalSize() + freeBytes);
+    fileManager.setMaxAllowedSpaceUsage(
+        LIMIT_OFFSET_BYTES + fileManager.getTotalSize() + freeBytes);
   }
 
   synchronized void startFullCompaction(int pauseRatio) {
