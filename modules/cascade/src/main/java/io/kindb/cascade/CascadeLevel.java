@@ -345,12 +345,21 @@ final class CascadeLevel {
         .onComplete(
             (response, failure) ->
                 guard.runGuarded(
-                    () ->
+                    () -> {
+                      // After a pause, a series of schema changes could have retired this version
+                      // too.
+                      if (response instanceof PartitionResponse.SenderBehind refusal
+                          && refusal.minimumVersion() > request.catalogVersion()) {
+                        advanceCatalogVersion(refusal);
+                        sendRequest(outbox, workClass, longPoll);
+                      } else {
                         handleResults(
                             outbox,
                             steps,
                             workClass,
-                            convertResponse(response, failure, steps.count()))));
+                            convertResponse(response, failure, steps.count()));
+                      }
+                    }));
     return result;
   }
 
@@ -358,9 +367,6 @@ final class CascadeLevel {
       @Nullable StepResponse response, @Nullable RuntimeException failure, int resultCount) {
     if (response instanceof PartitionResponse.StepResults results) {
       return results;
-    }
-    if (response instanceof PartitionResponse.SenderBehind refusal) {
-      advanceCatalogVersion(refusal);
     }
     String description = describeDefect(failure);
     PartitionResponse.StepStatus status =

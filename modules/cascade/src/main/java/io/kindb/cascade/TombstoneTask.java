@@ -186,7 +186,7 @@ final class TombstoneTask {
                                       : 0);
                   case PartitionResponse.SenderBehind refusal -> {
                     level.advanceCatalogVersion(refusal);
-                    yield delayRetry();
+                    yield refusal.minimumVersion() > tag.version() ? Promise.of(0) : delayRetry();
                   }
                   default -> delayRetry();
                 },
