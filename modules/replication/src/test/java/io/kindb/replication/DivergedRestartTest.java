@@ -94,6 +94,45 @@ final class DivergedRestartTest {
   }
 
   @Test
+  void provenRollbackKeepsTheStoreThatTheOtherHistoryNeeds() {
+    var image = cluster.getNode(1).machine.copyDisk();
+    restartWithNodes(1, 2);
+    awaitCheckpoint();
+    killNodes();
+    cluster.getNode(1).machine.rollBackMachine(image);
+    restartWithNodes(1, 3);
+    cluster.write(0, 0);
+
+    reportingNode.start();
+    awaitCheckpoint();
+
+    TestNode rolledBackNode = cluster.getNode(1);
+    assertThat(rolledBackNode.invalidStore).isNull();
+    assertThat(rolledBackNode.getStatus(0)).isNull();
+    assertThat(rolledBackNode.getHost(0).getHealthView().shouldDivertClients()).isTrue();
+    restartWithNodes(1, 2, 3);
+    awaitCheckpoint();
+    assertThat(rolledBackNode.invalidStore).isNull();
+    restartWithNodes(1, 3);
+    cluster.write(0, 0);
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(3);
+  }
+
+  @Test
+  void provenRollbackWithoutASecondHistoryInvalidatesTheStore() {
+    var image = cluster.getNode(1).machine.copyDisk();
+    restartWithNodes(1, 2);
+    awaitCheckpoint();
+    killNodes();
+    cluster.getNode(1).machine.rollBackMachine(image);
+
+    restartWithNodes(1, 2);
+    awaitCheckpoint();
+
+    assertThat(cluster.getNode(1).invalidStore).hasMessageContaining("rolled back");
+  }
+
+  @Test
   void blockLevelRollbackStartsNoSecondHistory() {
     rollBackFirstNode(/* lostElectionCount= */ 1, SimulatedNode::rollBackDisk);
     awaitCheckpoint();

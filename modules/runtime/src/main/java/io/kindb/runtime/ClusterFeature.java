@@ -53,6 +53,9 @@ public enum ClusterFeature {
   /** Heartbeats report free space, and the image has the disk state of each member. */
   DISK_REPORTS(5),
 
+  /** Heartbeats report diverged replicas, so that a rolled-back node keeps its store. */
+  DIVERGENCE_REPORTS(6),
+
   /** Columns of inet and oid, and stored calls of functions such as to_char. */
   EXPRESSION_ADDITIONS(5),
 

@@ -80,6 +80,11 @@ public final class LoopHost implements ReplicaHost {
     slots.listSlots().forEach(GroupSlot::closeReplica);
   }
 
+  /** Returns whether a replica may have counted towards a majority with the store as it is. */
+  public boolean hasTrustedSlot() {
+    return slots.listSlots().stream().anyMatch(slot -> slot.getTrust() == StoreTrust.PROVEN);
+  }
+
   /** Completes once every replica of a restored store durably has what it may have forgotten. */
   public Promise<Unit> awaitRestoreComplete() {
     var durable = new Promise<Unit>();

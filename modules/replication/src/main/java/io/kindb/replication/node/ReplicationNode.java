@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
 public final class ReplicationNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationNode.class);
 
+  /** The time in which the node that proved a rollback elects leaders with the other peers. */
+  private static final long DIVERGENCE_DETECTION_MILLIS = 5_000;
+
   private final NodeServices services;
   private final StoreIdentity identity;
   private final PeerMonitor monitor;
@@ -75,7 +78,7 @@ public final class ReplicationNode implements AutoCloseable {
             this::invalidate);
     identity = store.identity();
     diskMonitor = new DiskMonitor(services);
-    monitor = new PeerMonitor(runtime, options, store, storage, this::invalidate);
+    monitor = new PeerMonitor(runtime, options, store, storage, this::handleRollback);
     hosts =
         runtime.getEventLoops().stream()
             .map(loop -> new LoopHost(services, loop, monitor))
@@ -90,6 +93,7 @@ public final class ReplicationNode implements AutoCloseable {
    *
    * @param invalidStoreListener called at most once, on event loop 0, when a peer proves that the
    *     store was rolled back or a read fails its checksum. No replica votes or leads afterwards.
+   *     It is not called for a rolled-back store that may hold one history of diverged groups.
    * @throws InvalidStoreException if the store is corrupt
    */
   public static ReplicationNode open(
@@ -256,6 +260,43 @@ public final class ReplicationNode implements AutoCloseable {
   }
 
   private void invalidate(InvalidStoreException cause) {
+    stopReplicas(_ -> invalidStoreListener.accept(cause));
+  }
+
+  /**
+   * A store that has passed as current may since have formed majorities with peers that lack the
+   * lost writes. Without it, that second history has no majority from which to take a dump.
+   */
+  private void handleRollback(InvalidStoreException cause) {
+    stopReplicas(
+        wasTrusted -> {
+          if (!wasTrusted) {
+            invalidStoreListener.accept(cause);
+            return;
+          }
+          LOGGER.error(
+              "{}. It has served as a current store, so acknowledged writes may be lost; run kindb check",
+              cause.getMessage());
+          services
+              .runtime()
+              .getEventLoop(0)
+              .schedule(DIVERGENCE_DETECTION_MILLIS, () -> discardUnlessDiverged(cause));
+        });
+  }
+
+  private void discardUnlessDiverged(InvalidStoreException cause) {
+    if (monitor.hasSeenDivergence()) {
+      LOGGER.error(
+          "replicas have diverged, so this node keeps its rolled-back store, which may hold one of"
+              + " the histories. Its replicas take no part until it restarts");
+      monitor.publishDivergence();
+    } else {
+      invalidStoreListener.accept(cause);
+    }
+  }
+
+  /** Acts only on its first call. {@code listener} learns whether any replica was trusted. */
+  private void stopReplicas(Consumer<Boolean> listener) {
     if (isInvalid.getAndSet(true)) {
       return;
     }
@@ -266,12 +307,13 @@ public final class ReplicationNode implements AutoCloseable {
             () -> {
               monitor.stop();
               LoopCalls.callAll(runtime, this::stopHost)
-                  .onValue(_ -> invalidStoreListener.accept(cause));
+                  .onValue(results -> listener.accept(results.contains(true)));
             });
   }
 
-  private Promise<Unit> stopHost(int loopIndex) {
-    hosts.get(loopIndex).stop();
-    return Promise.done();
+  private Promise<Boolean> stopHost(int loopIndex) {
+    LoopHost host = hosts.get(loopIndex);
+    host.stop();
+    return Promise.of(host.hasTrustedSlot());
   }
 }

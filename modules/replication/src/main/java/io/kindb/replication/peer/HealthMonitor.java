@@ -73,6 +73,18 @@ final class HealthMonitor {
     return view;
   }
 
+  /** Adds the problem to the last view, for a node whose ticks have ended. */
+  void publishDivergence() {
+    var problems =
+        new ReplicaProblems(/* hasLaggingReplica= */ false, /* hasDivergedReplica= */ true);
+    publishView(new HealthView(localNodeId, view.local(), new TreeMap<>(), List.of(), problems));
+  }
+
+  boolean reportsDivergence() {
+    return view.replicaProblems().hasDivergedReplica()
+        && runtime.getClusterVersion().isActive(ClusterFeature.DIVERGENCE_REPORTS);
+  }
+
   /** Thread-safe. */
   void setReplicaProblems(int loopIndex, ReplicaProblems problems) {
     replicaProblemsByLoopIndex.put(loopIndex, problems);

@@ -2,6 +2,7 @@ package io.kindb.replication.peer;
 
 import io.kindb.replication.NodeHealth;
 import io.kindb.runtime.Deferrable;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Topic;
 import io.kindb.runtime.codec.RecordCodec;
 
@@ -20,6 +21,7 @@ import io.kindb.runtime.codec.RecordCodec;
  * @param isCongested whether the sender has recently stalled, or had late echoes from most of its
  *     other peers. Its late echoes are then no evidence against the recipient
  * @param isDeferrable whether this is a periodic heartbeat on a link that is up
+ * @param hasDivergedReplica whether a replica of the sender knows that its group has two histories
  */
 record Heartbeat(
     long sequence,
@@ -33,7 +35,8 @@ record Heartbeat(
     long echoedTick,
     NodeHealth health,
     boolean isCongested,
-    boolean isDeferrable)
+    boolean isDeferrable,
+    @Since(6) boolean hasDivergedReplica)
     implements Deferrable {
   static final Topic<Heartbeat> TOPIC = new Topic<>(1, RecordCodec.create(Heartbeat.class));
 }

@@ -56,6 +56,7 @@ public final class PeerMonitor {
   private long nextTickNanos;
   private boolean isRunning;
   private boolean hasStalledLoop;
+  private boolean hasSeenDivergence;
 
   /** Blocks to read the stored marks of the peers. */
   public PeerMonitor(
@@ -101,6 +102,16 @@ public final class PeerMonitor {
     isRunning = false;
   }
 
+  /** Returns whether a peer has reported a diverged replica, before or after {@link #stop}. */
+  public boolean hasSeenDivergence() {
+    return hasSeenDivergence;
+  }
+
+  /** Makes the health view show diverged replicas from now on. Called after {@link #stop}. */
+  public void publishDivergence() {
+    healthMonitor.publishDivergence();
+  }
+
   /** Thread-safe. */
   public void setPhase(NodePhase phase) {
     healthMonitor.setPhase(phase);
@@ -139,6 +150,7 @@ public final class PeerMonitor {
   }
 
   private void handleHeartbeat(int nodeId, int sourceShard, Heartbeat heartbeat) {
+    hasSeenDivergence |= heartbeat.hasDivergedReplica();
     if (!isRunning || hasStalledLoop || !verifyHeartbeat(nodeId, heartbeat)) {
       return;
     }
@@ -278,7 +290,8 @@ public final class PeerMonitor {
             peer.linkHealth.getReceivedTick(),
             healthMonitor.getReportedHealth(),
             healthMonitor.isCongested(peer.linkHealth),
-            isDeferrable);
+            isDeferrable,
+            healthMonitor.reportsDivergence());
     loop.getMessenger().send(Heartbeat.TOPIC, nodeId, 0, heartbeat);
   }
 }
