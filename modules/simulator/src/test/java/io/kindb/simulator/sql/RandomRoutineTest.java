@@ -93,6 +93,9 @@ class RandomRoutineTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("routines.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("routines.seeds", 6));
+    // The first seeds have failed once.
+    return LongStream.concat(
+        LongStream.of(17, 27, 1243, 1361),
+        LongStream.range(firstSeed, firstSeed + Long.getLong("routines.seeds", 6)));
   }
 }

@@ -161,16 +161,22 @@ public final class RoutineBindings {
    * statement. As in PostgreSQL, one that is declared to be the same for all rows precedes them.
    */
   boolean observesWrites(BoundExpression condition) {
-    boolean readsRow = !context.getSlots().collectColumns(List.of(condition)).isEmpty();
+
     return Effects.collectEffects(context.getSlots().listSlots(), List.of(condition))
         .calls()
         .stream()
         .anyMatch(
             slot ->
                 slot instanceof RoutineCall call
+                    && call.effects().dependsOnOrder()
                     && (call.routine().isVolatile()
-                        ? call.effects().dependsOnOrder()
-                        : readsRow && call.effects().volatileAccess() != Routine.Access.NONE));
+                        || readsRow(call.operands())
+                        || (call.effects().volatileAccess() != Routine.Access.NONE
+                            && readsRow(List.of(condition)))));
+  }
+
+  private boolean readsRow(List<BoundExpression> expressions) {
+    return !context.getSlots().collectColumns(expressions).isEmpty();
   }
 
   private RoutineAnalyzer getAnalyzer() {

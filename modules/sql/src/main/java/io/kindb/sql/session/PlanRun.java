@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -239,10 +240,11 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (plan.command() == Command.COPY_FROM && plan.unlockedReads().hasRelations()) {
       return rows.getReads().requireGlobalSnapshot();
     }
-    // No read would confirm the version before the statement's end.
-    return plan.tables().isEmpty() && Set.of().equals(use.effects().tableIds())
-        ? rows.confirmCatalog()
-        : Promise.done();
+    // The first read or nested statement, which would confirm the version, may come late or never.
+    boolean needsConfirmation =
+        Set.of().equals(use.effects().tableIds())
+            || use.effects().volatileAccess() != Routine.Access.NONE;
+    return plan.tables().isEmpty() && needsConfirmation ? rows.confirmCatalog() : Promise.done();
   }
 
   /**
