@@ -54,11 +54,12 @@ No request failed. The figures precede the version without changes, which length
 
 The slowest write of all runs took 389 ms, in the last block, whose pause is its backfill and grows with the table.
 
-Alembic and ActiveRecord each added and filled a column, indexed it, changed its default and dropped it, during the mix at 200 requests a second on 21,644 rows. None of 9,942 requests was retried or wrong.
+Alembic and ActiveRecord each added and filled a column, indexed it, changed its default and dropped it, during the mix at 200 requests a second on 21,644 rows. None of 9,942 requests was retried or wrong, nor any of 9,836 in the tenant layout.
 
 ## Evidence
 
 `MigrationInterleavingTest` has a third generator, with unaltered tables, functions, triggers, deletes, and writers that start between the decision and the publication. On 0.4.0, 10 of its first 200 seeds have no serial order.
+With the rule, 20,000 new seeds passed, and 10,000 of each older generator.
 
 ## Not solved
 
