@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -56,9 +58,10 @@ class ReleasedBackupTest {
     restored.assertClean();
   }
 
-  /** The undo reads the archive once the fixture's retained rows have expired. */
-  @Test
-  void upgradedClusterUndoesTheDeleteAndContinuesTheBackup() throws Exception {
+  /** The time for which a node was down does not count, so the fixture's delete is retained. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradedClusterUndoesTheDeleteAndContinuesTheBackup(boolean readsArchive) throws Exception {
     startSource();
     Object host = source.getAddress(0);
     TestCluster.waitUntil(
@@ -66,6 +69,12 @@ class ReleasedBackupTest {
     assertThat(countRows(source)).containsExactly(5L, 50L);
     assertThat(source.queryNumbers(0, "SELECT row_count FROM kindb.archived_deletes"))
         .containsExactly(51L);
+    String retainedQuery = "SELECT row_count + reference_count FROM kindb.deletes";
+    assertThat(source.queryNumbers(0, retainedQuery)).containsExactly(56L);
+    if (readsArchive) {
+      assertSuccess("configure", "--host", host, "--undo-retention", "0");
+      TestCluster.waitUntil(() -> source.queryNumbers(0, retainedQuery).isEmpty());
+    }
 
     assertSuccess("undo", "--host", host, "--delete", readFile("delete-id"), "--apply");
     String status = assertSuccess("backup", "stop", "--host", host);

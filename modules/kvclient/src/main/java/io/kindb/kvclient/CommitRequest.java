@@ -93,7 +93,7 @@ public final class CommitRequest {
       deleteIntentsByPartitionId = new Int2ObjectOpenHashMap<>(1);
     }
     return deleteIntentsByPartitionId.computeIfAbsent(
-        Keys.getPartitionId(rowKey), _ -> DeleteIntent.createEmpty(cascadeId, roleId));
+        Keys.getPartitionId(rowKey), _ -> DeleteIntent.createEmpty(cascadeId, roleId, isLarge()));
   }
 
   @Nullable DeleteIntent findDeleteIntent(int partitionId) {

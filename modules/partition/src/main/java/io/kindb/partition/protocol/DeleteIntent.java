@@ -1,5 +1,8 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.EncodedList;
+import io.kindb.runtime.codec.RecordCodec;
+import io.kindb.runtime.Codec;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,14 +36,19 @@ public record DeleteIntent(
    */
   public record OwnWrite(byte[] key, long creationStamp, byte @Nullable [] earlierKey) {}
 
-  public static DeleteIntent createEmpty(@Nullable TransactionId cascadeId, int roleId) {
+  private static final Codec<DeletePage.NulledReference> REFERENCE_CODEC =
+      RecordCodec.create(DeletePage.NulledReference.class);
+
+  /** With {@code isLarge}, the references are held encoded, at a fraction of their heap. */
+  public static DeleteIntent createEmpty(
+      @Nullable TransactionId cascadeId, int roleId, boolean isLarge) {
     return new DeleteIntent(
         cascadeId,
         roleId,
         new ArrayList<>(0),
         new ArrayList<>(0),
         new ArrayList<>(0),
-        new ArrayList<>(0),
+        isLarge ? new EncodedList<>(REFERENCE_CODEC) : new ArrayList<>(0),
         new ArrayList<>(0),
         new ArrayList<>(0),
         new ArrayList<>(0));

@@ -1,5 +1,6 @@
 package io.kindb.simulator.run;
 
+import io.kindb.catalog.SqlState;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.runtime.Parallel;
@@ -254,7 +255,9 @@ final class BlockUndoRound {
         .execute(statements.getLast())
         .then(
             result -> {
-              if (result.isTransientFailure()) {
+              // A block cannot rewrite a table that it has written if another client publishes it.
+              if (result.isTransientFailure()
+                  || (rewritesTable && result.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED)) {
                 return client.reconnect().map(_ -> false);
               }
               result.requireSuccess();

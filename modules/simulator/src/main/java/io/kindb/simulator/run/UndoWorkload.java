@@ -1,5 +1,6 @@
 package io.kindb.simulator.run;
 
+import io.kindb.runtime.ClusterFeature;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.catalog.SqlState;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Creates an organization, deletes a part of it, and undoes that through any node. Every row must
  * then equal its original, apart from a later write (U2), and a repetition must restore nothing
  * (U3). The tables have co-located and scattered children, cycles of rows, and a SET NULL that
- * needs a transaction.
+ * needs a transaction. Another client runs {@link BlockUndoRound}s.
  */
 final class UndoWorkload implements Workload {
   private static final int IDS_PER_ORGANIZATION = 100;
@@ -36,6 +37,7 @@ final class UndoWorkload implements Workload {
   private final Choices choices;
   private final RunStatistics statistics;
   private int organizationCount;
+  private int blockCount;
 
   UndoWorkload(SimulatedCluster cluster, Choices choices, RunStatistics statistics) {
     this.cluster = cluster;
@@ -62,7 +64,16 @@ final class UndoWorkload implements Workload {
 
   @Override
   public List<ClientRole> listClientRoles() {
-    return List.of(new ClientRole(2, 500, this::runRound));
+    var roles = new ArrayList<>(List.of(new ClientRole(2, 500, this::runRound)));
+    if (ClusterFeature.PARENT_KEYS_IN_DELETES.isActiveIn(
+        cluster.getMachine(0).getMaxClusterVersion())) {
+      roles.add(
+          new ClientRole(
+              1,
+              2_000,
+              client -> new BlockUndoRound(client, choices.random(), statistics, ++blockCount).run()));
+    }
+    return roles;
   }
 
   /** The archive of a backup must agree with the partitions on the deletes of all workloads. */

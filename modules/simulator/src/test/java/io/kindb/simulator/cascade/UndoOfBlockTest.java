@@ -121,12 +121,23 @@ class UndoOfBlockTest extends UndoTestBase {
           ALTER TABLE invoices ALTER amount TYPE text | skipped 1 reference : the table was dropped, truncated or rewritten
           ALTER TABLE comments ALTER id TYPE text     | skipped 1 row : the table was dropped, truncated or rewritten
           TRUNCATE comments                           | skipped 1 row : the table was dropped, truncated or rewritten
+          ALTER TABLE projects ADD x serial           | skipped 1 row : the table was dropped, truncated or rewritten
           DROP TABLE comments                         | skipped 1 row : the table was dropped, truncated or rewritten
           """)
   void laterDdlOfTheBlockHidesNoChange(String ddl, String expectedLine) {
     client.query("BEGIN; DELETE FROM projects WHERE id = 1; %s; COMMIT".formatted(ddl));
 
     assertThat(planAndUndo()).contains(expectedLine);
+  }
+
+  @Test
+  void largeTransactionRecordsEachReference() {
+    client.query("INSERT INTO invoices SELECT n, 2 FROM generate_series(3, 3000) n");
+    client.query(
+        "BEGIN; UPDATE invoices SET project_id = 1; DELETE FROM projects WHERE id = 1; COMMIT");
+
+    assertThat(planAndUndo()).contains("restored 3000 reference invoices");
+    assertThat(countRows("invoices WHERE project_id = 1")).isEqualTo(3_000);
   }
 
   private List<String> planAndUndo() {

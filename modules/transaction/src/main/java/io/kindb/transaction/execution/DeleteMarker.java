@@ -56,6 +56,10 @@ final class DeleteMarker {
     if (hasParentKeys && (deltas.size() < buffer.getSize() || !hasRoot)) {
       buffer.listChanges().forEach(this::markUnretainedRow);
     }
+    if (!hasRoot && firstIntent.insertedRoots().isEmpty()) {
+      // The tables of all roots are gone, and only a root lists the delete.
+      firstIntent.rootKeys().add(firstIntent.descendantKeys().removeFirst());
+    }
     if (buffer.hasLiveRows()) {
       markLiveRows(hasParentKeys);
     }
