@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`UndoOfBlockTest.rowsReturnAsTheyWereBeforeTheTransaction`.
+`UndoOfBlockTest.deleteBelowAnInsertedRowIsListedByIt`.

@@ -1,9 +1,9 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.EncodedList;
-import io.kindb.runtime.codec.RecordCodec;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.EncodedList;
 import io.kindb.runtime.Since;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.kindb.simulator.run;
 
-import io.kindb.catalog.SqlState;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;

@@ -1,9 +1,9 @@
 package io.kindb.simulator.run;
 
-import io.kindb.runtime.ClusterFeature;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -71,7 +71,8 @@ final class UndoWorkload implements Workload {
           new ClientRole(
               1,
               2_000,
-              client -> new BlockUndoRound(client, choices.random(), statistics, ++blockCount).run()));
+              client ->
+                  new BlockUndoRound(client, choices.random(), statistics, ++blockCount).run()));
     }
     return roles;
   }

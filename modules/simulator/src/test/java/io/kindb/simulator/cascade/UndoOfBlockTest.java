@@ -63,12 +63,25 @@ class UndoOfBlockTest extends UndoTestBase {
 
   @Test
   void clearedReferenceIsRestoredOnlyIfTheCascadeHasRemovedItsParent() {
-    client.query("UPDATE invoices SET task_code = 'a' WHERE id = 1");
+    client.query("UPDATE invoices SET task_code = 'a', project_id = 2 WHERE id = 1");
     client.query(
         "BEGIN; UPDATE invoices SET task_code = NULL; DELETE FROM projects WHERE id = 1; COMMIT");
 
     assertThat(planAndUndo()).allMatch(line -> line.startsWith("restored"));
-    assertThat(readInvoices()).isEqualTo("1 1 a,2 2");
+    assertThat(readInvoices()).isEqualTo("1 2 a,2 2");
+  }
+
+  @Test
+  void deleteBelowAnInsertedRowIsListedByIt() {
+    client.query("TRUNCATE comments");
+    client.query(
+        """
+        BEGIN; INSERT INTO projects VALUES (3); UPDATE tasks SET project_id = 3 WHERE id = 1;
+        DELETE FROM projects WHERE id = 3; COMMIT""");
+
+    assertThat(client.query("SELECT table_name, key FROM kindb.deletes"))
+        .containsExactly(List.of("projects", "(3)"));
+    assertThat(planAndUndo()).containsExactly("restored 1 row tasks");
   }
 
   @ParameterizedTest
