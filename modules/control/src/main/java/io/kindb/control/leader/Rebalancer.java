@@ -114,15 +114,23 @@ final class Rebalancer {
     if (plan == null || !plan.isDone() || !createInput(topology).equals(input)) {
       return Optional.empty();
     }
-    List<List<Integer>> voters = redirectReplicas(topology, plan.getValue());
+    List<List<Integer>> planned = plan.getValue();
+    List<List<Integer>> voters = redirectReplicas(topology, planned);
     List<Assignment> assignments = topology.assignments();
+    Set<Integer> nodeIds =
+        requireNonNull(input).locations().stream()
+            .map(Location::nodeId)
+            .collect(Collectors.toSet());
     return Optional.of(
         (int)
             IntStream.range(0, voters.size())
                 .filter(
                     groupId ->
                         assignments.get(groupId).isMoving()
-                            || !assignments.get(groupId).hasVoters(voters.get(groupId)))
+                            || !assignments.get(groupId).hasVoters(voters.get(groupId))
+                            // A repair, a decommission or an added replica waits for disk space.
+                            || voters.get(groupId).stream().filter(nodeIds::contains).count()
+                                < planned.get(groupId).size())
                 .count());
   }
 

@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
  */
 public record ConnectionLimits(long descriptorLimit) {
   private static final int MIN_RESERVED_COUNT = 256;
+  private static final int MIN_UNBOUNDED_STORAGE_LIMIT = 16_384;
   private static final int MAX_SESSION_COUNT = 16_384;
   private static final int MAX_HANDSHAKE_COUNT = 1_024;
   private static final int MAX_HTTP_CONNECTION_COUNT = 256;
@@ -32,9 +33,23 @@ public record ConnectionLimits(long descriptorLimit) {
     return Math.min(getMaxHandshakeCount(), MAX_HTTP_CONNECTION_COUNT);
   }
 
+  /**
+   * Returns how many storage files may stay open: half of the reserved descriptors. A high limit
+   * gives {@link Integer#MAX_VALUE}, because a bound costs each read a lookup.
+   */
+  public int getMaxStorageFileCount() {
+    return descriptorLimit >= MIN_UNBOUNDED_STORAGE_LIMIT
+        ? Integer.MAX_VALUE
+        : (int) getReservedCount() / 2;
+  }
+
   public int getMaxSessionCount() {
-    long reservedCount = MIN_RESERVED_COUNT + descriptorLimit / 8;
     long otherSocketCount = 2L * getMaxHandshakeCount() + getMaxHttpConnectionCount();
-    return Math.clamp(descriptorLimit - reservedCount - otherSocketCount, 1, MAX_SESSION_COUNT);
+    return Math.clamp(
+        descriptorLimit - getReservedCount() - otherSocketCount, 1, MAX_SESSION_COUNT);
+  }
+
+  private long getReservedCount() {
+    return MIN_RESERVED_COUNT + descriptorLimit / 8;
   }
 }

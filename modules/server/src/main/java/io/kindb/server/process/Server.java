@@ -91,7 +91,10 @@ final class Server implements AutoCloseable {
     try {
       storage =
           RocksStorage.open(
-              directory.getStoragePath(), budget.getStorageBytes(), budget.loopCount());
+              directory.getStoragePath(),
+              budget.getStorageBytes(),
+              budget.loopCount(),
+              connectionLimits.getMaxStorageFileCount());
     } catch (RuntimeException exception) {
       runtime.close();
       throw exception;

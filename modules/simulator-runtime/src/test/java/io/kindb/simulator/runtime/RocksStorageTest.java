@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.CorruptDataException;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.rocksdb.RocksStorage;
 import java.io.IOError;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,10 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RocksStorageTest extends StorageContractTest {
   @TempDir private Path directory;
+  private int maxOpenFileCount = Integer.MAX_VALUE;
 
   @Override
   protected Storage openStorage(SimulatedProcess process) {
-    return RocksStorage.open(directory, 32 << 20, 2);
+    return RocksStorage.open(directory, 32 << 20, 2, maxOpenFileCount);
   }
 
   @Override
@@ -143,6 +147,66 @@ class RocksStorageTest extends StorageContractTest {
         .putInt(7)
         .putLong(random.nextInt(4_000))
         .putInt(random.nextInt())
+        .array();
+  }
+
+  @Test
+  void flushSucceedsBeyondTheSpaceOfCompactions() {
+    storage.limitCompactionSpace(0);
+    for (byte index = 0; index < 3; index++) {
+      session.put(new byte[] {0, 1, index}, new byte[1_000]);
+      session.submit();
+      storage.flush();
+    }
+
+    assertThat(session.get(new byte[] {0, 1, 2})).hasSize(1_000);
+  }
+
+  /** Each loaded group has a file of its own. */
+  @Test
+  void filesBeyondTheOpenFileLimitAreClosedAndStillRead() {
+    int groupCount = 150;
+    maxOpenFileCount = 32;
+    stopNode();
+    startNode();
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long initialCount = system.getOpenFileDescriptorCount();
+    for (int groupId = 1; groupId <= groupCount; groupId++) {
+      try (GroupLoader loader = session.openGroupLoader(groupId)) {
+        loader.put(createKey(groupId, 1), new byte[] {(byte) groupId});
+        loader.put(createKey(groupId, 2), new byte[] {2});
+        loader.put(createKey(groupId, 3), new byte[1 << 20]);
+        loader.finish();
+      }
+    }
+    for (int groupId = 1; groupId <= groupCount; groupId++) {
+      session.deleteRange(createKey(groupId, 2), createKey(groupId, 3));
+    }
+    session.submit();
+    storage.limitCompactionSpace(0);
+    storage.flush();
+
+    for (int index = 0; index < 3 * groupCount; index++) {
+      int groupId = 1 + index * 7 % groupCount;
+      byte[] key = createKey(groupId, 1);
+      byte[] value = {(byte) groupId};
+      boolean descending = index % 4 == 0;
+      if (index % 2 == 0) {
+        assertThat(scan(createLoadingReader(), key, createKey(groupId, 3), descending, 5))
+            .containsExactly(formatPair(key, value));
+      } else {
+        assertThat(loadValues(List.of(key, createKey(groupId, 2)))).containsExactly(value, null);
+      }
+    }
+    assertThat(system.getOpenFileDescriptorCount() - initialCount).isLessThan(groupCount / 2);
+  }
+
+  private static byte[] createKey(int groupId, int id) {
+    return ByteBuffer.allocate(18)
+        .putShort((short) groupId)
+        .putInt(7)
+        .putLong(0)
+        .putInt(id)
         .array();
   }
 

@@ -30,6 +30,7 @@ class DiskReservationTest {
 
     assertThat(disks.queryProblems()).doesNotContain("full disk");
     assertThat(disks.countMovingPartitions()).isZero();
+    assertThat(disks.countPendingMoves()).isPositive();
     disks.insertRows(0).requireSuccess();
 
     IntStream.range(0, 3).forEach(index -> disks.setCapacity(index, 100 * MEGABYTE));

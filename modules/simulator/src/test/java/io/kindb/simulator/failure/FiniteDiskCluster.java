@@ -1,6 +1,7 @@
 package io.kindb.simulator.failure;
 
 import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.SimulatedNode;
@@ -88,6 +89,10 @@ final class FiniteDiskCluster {
     return queryCount("SELECT count(*) FROM kindb.partitions WHERE state <> 'ready'");
   }
 
+  int countPendingMoves() {
+    return ((AdminResponse.Status) callAdmin(new AdminRequest.GetStatus())).pendingMoveCount();
+  }
+
   String queryProblems() {
     return query("SELECT problems::text FROM kindb.nodes").toString();
   }
@@ -96,7 +101,7 @@ final class FiniteDiskCluster {
     cluster.getSimulation().runFor(durationMillis);
   }
 
-  private void callAdmin(AdminRequest request) {
-    cluster.getSimulation().await(cluster.callAdmin(request));
+  private AdminResponse callAdmin(AdminRequest request) {
+    return cluster.getSimulation().await(cluster.callAdmin(request));
   }
 }

@@ -21,6 +21,7 @@ import org.rocksdb.SstFileManager;
 final class RocksConfiguration implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int MEMTABLE_COUNT = 4;
+  private static final int TABLE_CACHE_SHARD_BITS = 2;
   private static final int UNLIMITED_COUNT = 1 << 20;
   private static final long UNLIMITED_BYTES = 1L << 60;
 
@@ -93,6 +94,13 @@ final class RocksConfiguration implements AutoCloseable {
         .setAvoidUnnecessaryBlockingIO(true);
     // Each key is written by one loop, so no order is needed between the batches of two loops.
     options.setUnorderedWrite(true);
+  }
+
+  /** A cache-only read of a closed file is a miss. {@link Integer#MAX_VALUE} means no limit. */
+  void limitOpenFiles(int maxCount) {
+    if (maxCount != Integer.MAX_VALUE) {
+      options.setMaxOpenFiles(maxCount).setTableCacheNumshardbits(TABLE_CACHE_SHARD_BITS);
+    }
   }
 
   Options getOptions() {

@@ -41,6 +41,7 @@ public final class RocksStorage implements Storage {
   /** A check takes RocksDB's mutex three times, which costs as much as a small sync of the log. */
   private static final long BACKLOG_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private static final int READ_ONLY_OPEN_FILE_COUNT = 64;
   private static final int CACHE_LINE_BYTES = 64;
   private static final String CURRENT_FILE_NAME = "CURRENT";
 
@@ -75,19 +76,27 @@ public final class RocksStorage implements Storage {
     SstLoader.deleteUnfinishedFiles(database);
   }
 
+  /** Opens a store that keeps all its files open. */
+  public static RocksStorage open(Path directory, long memoryBudgetBytes, int loopCount) {
+    return open(directory, memoryBudgetBytes, loopCount, Integer.MAX_VALUE);
+  }
+
   /**
    * Opens the store in {@code directory}, creating it if it is absent.
    *
    * @param memoryBudgetBytes the total size of the memory tier, the memtables and the block cache
+   * @param maxOpenFileCount the files that stay open between reads, or {@link Integer#MAX_VALUE}
    * @throws CorruptDataException if the files are damaged
    * @throws UnknownFormatException if a later version of RocksDB wrote them
    */
-  public static RocksStorage open(Path directory, long memoryBudgetBytes, int loopCount) {
+  public static RocksStorage open(
+      Path directory, long memoryBudgetBytes, int loopCount, int maxOpenFileCount) {
     boolean isNew = !hasDatabase(directory);
     loadNativeLibrary(directory);
     long tierBytes = memoryBudgetBytes / 3;
     var configuration =
         new RocksConfiguration(memoryBudgetBytes - tierBytes, Math.max(2, loopCount));
+    configuration.limitOpenFiles(maxOpenFileCount);
     try {
       return new RocksStorage(
           configuration,
@@ -112,7 +121,10 @@ public final class RocksStorage implements Storage {
     loadNativeLibrary(directory);
     try (var configuration =
             new RocksConfiguration(/* memoryBudgetBytes= */ 0, /* backgroundThreadCount= */ 1);
-        RocksDB database = RocksDB.openReadOnly(configuration.getOptions(), directory.toString())) {
+        RocksDB database =
+            RocksDB.openReadOnly(
+                configuration.getOptions().setMaxOpenFiles(READ_ONLY_OPEN_FILE_COUNT),
+                directory.toString())) {
       return database.get(key);
     } catch (RocksDBException exception) {
       throw createOpenFailure(directory, exception);
