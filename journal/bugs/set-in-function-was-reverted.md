@@ -10,4 +10,4 @@ Found by `RandomRoutineTest`.
 
 **Cost.** None.
 
-**Test.** `RandomRoutineTest`, with seed 4 among others.
+**Test.** `RandomRoutineTest`.

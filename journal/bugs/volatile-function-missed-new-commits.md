@@ -8,6 +8,6 @@ Found by an independent model tester's review of the known differences.
 
 **Fix.** Each of its queries is a statement with its own snapshot: in the open block, or else a transaction of its own. So the calling query can still stream, and be a cursor.
 
-**Cost.** About a quarter more time for a function that scans. `journal/design/ordered-rows-and-nested-statements.md` has the figures.
+**Cost.** A function that scans takes 1.2 to 1.9 times as long. `journal/design/ordered-rows-and-nested-statements.md` has the figures.
 
 **Test.** `NestedStatementTest.volatileFunctionSeesNewCommits`.
