@@ -184,7 +184,13 @@ class PublisherComparisonTest {
   private static void awaitMarker(Pair pair, int id) throws Exception {
     execute(pair.publisher, "SELECT pg_current_wal_lsn()");
     execute(pair.publisher, "INSERT INTO markers VALUES (%d)".formatted(id));
+    String errorQuery =
+        "SELECT subname FROM pg_stat_subscription_stats WHERE apply_error_count > 0 AND subname = '%s'"
+            .formatted(pair.name);
     waitUntil(
-        () -> !queryLines(pair.subscriber, "SELECT 1 FROM markers WHERE id = " + id).isEmpty());
+        () -> {
+          assertThat(queryLines(pair.subscriber, errorQuery)).as("stopped subscription").isEmpty();
+          return !queryLines(pair.subscriber, "SELECT 1 FROM markers WHERE id = " + id).isEmpty();
+        });
   }
 }
