@@ -1,0 +1,36 @@
+# Row events instead of a net effect
+
+**Problem.** A commit logged one old and one new value for each key. Independent model testers showed that a subscriber then loses rows: a new primary key and a swap became deletes, an outbox row vanished, and valid statements merged into a cycle of keys.
+
+The rejected options were reasoned about, and not built, except where stated.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is logged | An event for each statement and row, beside the net effect. It has a value only if that is later replaced | Pairing deletes and inserts by the row's lineage: it gives key updates, but no outbox row and no spare value. Every write of the buffer: the waves of one statement pass through duplicate keys |
+| Which commits | Those with several writes, for published tables | Only those that write a row twice: a subscriber's own keys, and an outbox, need the order of distinct rows too |
+| A swap in one statement, which PostgreSQL refuses | A further update to NULL or a random value that passes the table's checks, or else 0A000 | PostgreSQL's 23505, which I built first: the manual allows swaps, and `ReplicationTest` publishes one |
+| DDL after a write in the same block | The event has the earlier name and publications, or the dropped table's definition | 0A000, which I also built for drops. The simulator's ordinary migrations failed |
+| Older commits | Keep their order and LSNs | The new rules for delayed deletes: a resumed slot could release a row below its confirmed LSN, and lose it |
+
+A random temporary key is not checked against the stored rows. It comes from the top eighth of an integer type, so a table that fills that range can stop its subscriber with a duplicate key.
+
+## Cost
+
+`scripts/measure-streams slot --memory 2G`, with 0.4.0 and this change alternately. Three nodes, the writer and the reader shared a few CPUs of a machine with a load of about 35. Each cell has the three reads of one run's backlog, in thousands of changes a second; the first has cold code.
+
+| Rows in a transaction | Backlog | 0.4.0 | With events |
+|---|---|---|---|
+| 20 | 1,000,000 | 257, 329, 329; 259, 328, 329; 261, 327, 329 | 206, 246, 283; 209, 246, 282; 234, 329, 329 |
+| 1 | 200,000 | 113, 129, 130; 113, 193, 194; 113, 194, 194 | 112, 129, 130; 114, 130, 194; 115, 191, 192 |
+
+So events cost up to a quarter of a slot's rate, and a single write has none. The steps between the figures match the keepalive of 500 ms, which ends a read. The cost to writers, and to transactions with parents and children, was not measured.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `PublisherComparisonTest` on the nodes of 0.4.0 | All six seeds fail |
+| Its seeds 100 to 201, with 50 cases each | One failed, and showed [two cascades out of order](../bugs/archive-saw-two-cascades-out-of-order.md) |
+| Seeds 300 to 401, after that fix | All 5,100 cases passed |
+| A rolling upgrade from 0.4.0 under key updates, swaps and cascades, with a connected and a disabled subscriber | Both were equal afterwards, in one run |
+| A tester's load with strict consumers and subscribers, once with DDL and undo and once with six faults | 570,000 changes, and all 20 copies were equal |
