@@ -152,7 +152,7 @@ class RocksStorageTest extends StorageContractTest {
 
   @Test
   void flushSucceedsBeyondTheSpaceOfCompactions() {
-    storage.limitCompactionSpace(0);
+    storage.limitCompactionSpace(1);
     for (byte index = 0; index < 3; index++) {
       session.put(new byte[] {0, 1, index}, new byte[1_000]);
       session.submit();
