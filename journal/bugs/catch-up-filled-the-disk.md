@@ -10,4 +10,4 @@ Found by an independent model tester.
 
 **Cost.** The node can be full until it has shed its replicas, which took 11 s in the same case.
 
-**Test.** `DiskReservationTest.returningNodeShedsWhatItCannotCatchUpWith` and `nodeThatCannotShedCatchesUpAfterDeletes`; `RocksStorageTest.flushSucceedsBeyondTheSpaceOfCompactions`.
+**Test.** `DiskReservationTest.returningNodeShedsWhatItCannotCatchUpWith`, `nodeThatCannotShedCatchesUpAfterDeletes` and `nodeFarBelowItsReserveReceivesTheDeletesThatItHasMissed`; `RocksStorageTest.flushSucceedsBeyondTheSpaceOfCompactions`.

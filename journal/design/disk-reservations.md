@@ -18,7 +18,10 @@ The recipient keeps reporting what it has declined, so the metadata leader needs
 
 One threshold for everything does not work. With that of low space, three low nodes could never catch up after a restart, and a full node would never receive the deletes that free it.
 With none for a catch-up, the node uses up the room for the compaction that would free its shed replicas, and stays full when it is empty.
-So a new replica must leave the disk sufficient, a catch-up may take half of the base reserve, and a voter that the majority needs may take nearly everything.
+So a new replica must leave the disk sufficient, a catch-up may take the space above the reserve, and a voter that the majority needs may take nearly everything.
+
+My first version stopped a catch-up at half of the base reserve below "full". That was wrong: a bulk load or another program can take a disk further down, and a replica that then missed a few deletes never received them.
+A test showed such a node full for good. So the limit on a full disk is relative: catch-ups may grow the store by an eighth of the base reserve, and what compactions free is credited.
 
 ## Designs that were dropped before they ran
 

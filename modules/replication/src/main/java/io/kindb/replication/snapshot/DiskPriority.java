@@ -9,10 +9,7 @@ public enum DiskPriority {
   /** Must leave the disk {@link DiskState#SUFFICIENT}, so that a move causes no shedding. */
   NEW_REPLICA,
 
-  /**
-   * May take half of the base reserve, so that a full disk still receives deletes and has the space
-   * to compact them.
-   */
+  /** May take the space above the reserve, and then a small overdraft. */
   CATCH_UP,
 
   /** The group cannot commit without this replica, or is the metadata group. */
@@ -25,11 +22,19 @@ public enum DiskPriority {
     return hasReplica ? CATCH_UP : NEW_REPLICA;
   }
 
-  /** Returns whether a disk that is in {@code state} may reach {@code usage}. */
-  boolean allowsUsage(DiskUsage usage, DiskState state) {
+  /**
+   * Returns whether a store may grow by {@code growthBytes}. A full disk must still receive the
+   * deletes that free it, however far it is below its reserve, so a catch-up may add a little.
+   *
+   * @param overdraftBytes what catch-ups have added since the disk became full
+   */
+  boolean allowsGrowth(DiskUsage usage, DiskState state, long overdraftBytes, long growthBytes) {
+    DiskUsage newUsage = usage.addData(growthBytes);
     return switch (this) {
-      case NEW_REPLICA -> usage.computeState(state) == DiskState.SUFFICIENT;
-      case CATCH_UP -> usage.computeBytesAboveReserve() >= -usage.baseReserveBytes() / 2;
+      case NEW_REPLICA -> newUsage.computeState(state) == DiskState.SUFFICIENT;
+      case CATCH_UP ->
+          newUsage.computeBytesAboveReserve() >= 0
+              || overdraftBytes + growthBytes <= usage.baseReserveBytes() / 8;
       case REQUIRED -> true;
     };
   }
@@ -40,7 +45,7 @@ public enum DiskPriority {
   long computeMinFreeBytes(long baseReserveBytes) {
     return switch (this) {
       case NEW_REPLICA -> baseReserveBytes;
-      case CATCH_UP -> baseReserveBytes / 2;
+      case CATCH_UP -> baseReserveBytes / 4;
       case REQUIRED -> baseReserveBytes / 8;
     };
   }

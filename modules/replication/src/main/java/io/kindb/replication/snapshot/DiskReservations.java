@@ -56,6 +56,12 @@ public final class DiskReservations {
 
   private long entryBytesAtBegin;
 
+  /**
+   * The growth of the store by admitted bytes while the disk is full, less what was freed. It may
+   * be negative, since a replaced replica can be freed before its successor is installed.
+   */
+  private long overdraftBytes;
+
   public DiskReservations(DiskMeasurement measurement) {
     this.measurement = measurement;
     usage = measurement.computeUsage(/* reclaimableBytes= */ 0);
@@ -88,13 +94,18 @@ public final class DiskReservations {
   public synchronized void finishMeasurement(DiskMeasurement newMeasurement, long walBytes) {
     tick++;
     entryBytes -= entryBytesAtBegin;
+    long admittedBytes = entryBytesAtBegin;
     long stagedBytes = 0;
     for (Reservation reservation : reservationsByFileId.values()) {
       reservation.measuredBytes = reservation.isDeleted ? 0 : reservation.stagedBytesAtBegin;
+      admittedBytes += reservation.wasInstalledAtBegin ? reservation.getUnmeasuredDataBytes() : 0;
       reservation.isInstallationMeasured = reservation.wasInstalledAtBegin;
       stagedBytes += reservation.measuredBytes;
     }
     reservationsByFileId.values().removeIf(held -> held.isDeleted && held.isInstallationMeasured);
+    long growthBytes = newMeasurement.storageSize().dataBytes() - usage.dataBytes();
+    overdraftBytes =
+        state == DiskState.FULL ? overdraftBytes + Math.min(admittedBytes, growthBytes) : 0;
     measurement = newMeasurement;
     reclaimableWalBytes = walBytes;
     isWalSpaceNeeded &= walBytes > 0;
@@ -198,7 +209,7 @@ public final class DiskReservations {
     for (Reservation reservation : reservationsByFileId.values()) {
       growthBytes += reservation.getUnmeasuredDataBytes();
     }
-    if (!priority.allowsUsage(usage.addData(growthBytes), state)) {
+    if (!priority.allowsGrowth(usage, state, overdraftBytes, growthBytes)) {
       return false;
     }
     long missingBytes =
@@ -210,8 +221,8 @@ public final class DiskReservations {
   /** Returns whether a snapshot would fit without other reservations and reclaimable files. */
   private boolean fitsAlone(Request request, long stagedBytes) {
     long installedBytes = request.computeInstalledBytes(stagedBytes);
-    return request.priority.allowsUsage(
-            usage.addData(installedBytes - request.replacedBytes), state)
+    return request.priority.allowsGrowth(
+            usage, state, overdraftBytes, installedBytes - request.replacedBytes)
         && usage.freeBytes() - stagedBytes - installedBytes
             >= request.priority.computeMinFreeBytes(usage.baseReserveBytes());
   }

@@ -75,6 +75,25 @@ class DiskReservationTest {
   }
 
   @Test
+  void nodeFarBelowItsReserveReceivesTheDeletesThatItHasMissed() {
+    var disks = new FiniteDiskCluster(1, 3);
+    disks.disableUndo();
+    disks.loadRows(TENANT_COUNT, 4 * MEGABYTE);
+    disks.runFor(10_000);
+    long freeBytes = disks.cluster.getMachine(2).getDisk().getFreeBytes();
+    disks.setCapacity(2, SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES - freeBytes + MEGABYTE);
+    disks.cluster.killNode(2);
+    IntStream.range(4, TENANT_COUNT)
+        .forEach(tenant -> disks.query("DELETE FROM notes WHERE tenant = " + tenant));
+
+    disks.cluster.startNode(2);
+    disks.runFor(30_000);
+
+    assertThat(disks.queryProblems()).doesNotContain("disk", "catching up");
+    disks.insertRows(0).requireSuccess();
+  }
+
+  @Test
   void decommissionPassesALargePartitionToANodeWithSpace() {
     var disks = new FiniteDiskCluster(1, 3);
     disks.loadRows(/* tenantCount= */ 1, 3 * MEGABYTE);
