@@ -16,7 +16,7 @@ Each reference has its whole `ParentKey`. It is skipped if another column of the
 
 ## Cost
 
-About 9 bytes for each reference, plus the values of the kept columns.
+10 bytes for each reference, plus the values of the kept columns.
 
 ## Test
 
