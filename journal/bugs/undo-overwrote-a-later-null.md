@@ -16,7 +16,7 @@ A write that clears a reference stores an even stamp. Any later assignment of th
 
 ## Cost
 
-The first such assignment rewrites the index entries that contain the column. An ORM that saves all columns makes the undo skip and report the reference. A NULL that 0.4.0 wrote, or one in a row whose primary key the deleting transaction changed after or while clearing it, has an ordinary stamp.
+The first such assignment rewrites the index entries that contain the column. An ORM that saves all columns makes the undo skip and report the reference. A NULL that 0.4.0 wrote has an ordinary stamp.
 
 ## Test
 

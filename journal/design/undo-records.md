@@ -36,5 +36,4 @@ The machine's noise exceeds any difference in time. The node's CPU time for the 
 
 ## What is left
 
-- A delete is listed only by a row in a table that still exists. If all its tables are gone, so is its id.
-- A reference whose row gets a new primary key in the deleting transaction, while or after it is cleared, has an ordinary stamp. A later assignment of NULL to it is not seen.
+A delete is listed only by a deleted row in a table that still exists. Without one it has no id, so the references that it cleared are neither restored nor reported. A page does not name the database of a table that is gone.

@@ -204,6 +204,23 @@ public final class TableSchema {
   }
 
   /**
+   * As {@link #createUncheckedRow}, for {@code row} under the new primary key in {@code values}.
+   */
+  public Row moveRow(Row row, @Nullable Object[] values, long stamp) {
+    Row moved = createUncheckedRow(values, row.computeMovedStamp(stamp));
+    long[] stamps = Row.NO_STAMPS;
+    for (int id = 0; id < values.length; id++) {
+      if (values[id] == null
+          && (row.hasClearingStamp(id)
+              || (referencingColumnIds.get(id) && row.values()[id] != null))) {
+        stamps = stamps.length == 0 ? new long[values.length] : stamps;
+        stamps[id] = Row.deriveClearingStamp(stamp);
+      }
+    }
+    return new Row(moved.key(), 0, moved.keyStamp(), moved.creationStamp(), stamps, values);
+  }
+
+  /**
    * Returns {@code row} with new values and the same primary key. The key stamp of the result
    * differs from that of {@code row} exactly if the update conflicts with key-share locks.
    */

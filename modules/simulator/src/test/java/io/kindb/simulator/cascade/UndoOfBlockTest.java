@@ -2,6 +2,7 @@ package io.kindb.simulator.cascade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +152,16 @@ class UndoOfBlockTest extends UndoTestBase {
 
     assertThat(planAndUndo()).contains("restored 3000 reference invoices");
     assertThat(countRows("invoices WHERE project_id = 1")).isEqualTo(3_000);
+  }
+
+  @Test
+  @ExpectedFailure("a delete has no id if the tables of all its rows are gone")
+  void deleteIsListedIfOnlyItsReferencesAreInRemainingTables() {
+    client.query("INSERT INTO projects VALUES (3); INSERT INTO invoices VALUES (3, 3)");
+    client.query(
+        "BEGIN; DELETE FROM projects WHERE id = 3; ALTER TABLE projects ADD x serial; COMMIT");
+
+    assertThat(countRows("kindb.deletes")).isOne();
   }
 
   private List<String> planAndUndo() {

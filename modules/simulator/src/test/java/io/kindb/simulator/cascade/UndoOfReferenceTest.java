@@ -62,7 +62,7 @@ class UndoOfReferenceTest extends UndoTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "UPDATE tasks SET user_id = NULL;"})
+  @ValueSource(strings = {"", "UPDATE tasks SET user_id = NULL;", "UPDATE tasks SET id = 3 - id;"})
   void laterNullIsKeptInAUniqueColumn(String ownWrite) {
     client.query("BEGIN; DELETE FROM users; %s COMMIT".formatted(ownWrite));
     client.query("UPDATE tasks SET user_id = NULL WHERE id = 1");

@@ -124,8 +124,9 @@ public sealed interface RowWrite {
                 && Arrays.equals(
                     oldRow.key(), keyCodec.encodePrefix(keyCodec.extractValues(values)))
             ? table.updateRowWithoutLimits(oldRow, values, assignedColumnIds, stamp)
-            : table.createUncheckedRow(
-                values, oldRow == null ? stamp : oldRow.computeMovedStamp(stamp));
+            : oldRow == null
+                ? table.createUncheckedRow(values, stamp)
+                : table.moveRow(oldRow, values, stamp);
     return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));
   }
 }
