@@ -35,7 +35,7 @@ class SpillTest extends MemoryTestBase {
         "SELECT min(i), count(*), count(*) FILTER (WHERE i > 20000), max(t), t FROM %s r GROUP BY t ORDER BY 1",
         "SELECT sum(i), grouping(t, i %% 2) FROM %s r GROUP BY ROLLUP (t, i %% 2) ORDER BY 1, 2",
         "SELECT i %% 12000, max(t) FILTER (WHERE i > 12000), min(CASE WHEN i > 24000 THEN t END), count(*) FROM %s r GROUP BY 1 ORDER BY 1",
-        "SELECT i %% 12000, string_agg(t, '' ORDER BY i), array_agg(i) FROM %s r GROUP BY 1 ORDER BY 1",
+        "SELECT i %% 12000, string_agg(t, '' ORDER BY i), array_agg(i ORDER BY i) FROM %s r GROUP BY 1 ORDER BY 1",
         "SELECT DISTINCT ON (t || t) i FROM %s r ORDER BY t || t DESC, i DESC",
         "SELECT length(t), i FROM (SELECT t, i %% 2 AS i FROM %s r UNION SELECT t, 0 FROM %<s r) u ORDER BY t, i",
         "SELECT g, i FROM generate_series(-5, 16000, 5) g LEFT JOIN (SELECT * FROM %s r OFFSET 0) r ON k = g ORDER BY 1, 2",
