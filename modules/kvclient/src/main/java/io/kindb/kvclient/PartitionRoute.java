@@ -42,7 +42,9 @@ final class PartitionRoute {
   private static final long SILENCE_MILLIS = 200;
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
-  private static final int MAX_REDIRECT_COUNT = 2;
+
+  /** A transfer can cause three: to its target, back while the target still follows, and again. */
+  private static final int MAX_REDIRECT_COUNT = 3;
 
   private static final class Delivery extends LinkedSet.Element<Delivery> {
     final Promise<PartitionResponse> result = new Promise<>();

@@ -24,12 +24,13 @@ final class LinkHealth {
   private NodeHealth peerHealth = NodeHealth.INITIAL;
   private long receivedTick;
   private long echoedTick;
+  private long currentTick;
   private int lateTickBits;
 
   /** The late ticks that congestion of neither end explains. */
   private int unexplainedTickBits;
 
-  /** The late ticks that the peer's next heartbeat may still explain. */
+  /** The late ticks that a later heartbeat of the peer may still explain. */
   private int pendingTickBits;
 
   private boolean isUp;
@@ -41,11 +42,19 @@ final class LinkHealth {
     peerHealth = heartbeat.health();
     receivedTick = heartbeat.tick();
     echoedTick = heartbeat.echoedTick();
-    unexplainedTickBits |= heartbeat.isCongested() ? 0 : pendingTickBits;
-    pendingTickBits = 0;
+    if (heartbeat.isCongested()) {
+      pendingTickBits = 0;
+      return;
+    }
+    // The heartbeat may predate the ticks after its echo, so it cannot rule out congestion in them.
+    int unechoedTickCount = Math.clamp(currentTick - echoedTick, 0, Integer.SIZE - 1);
+    int echoedTickBits = pendingTickBits & (-1 << unechoedTickCount);
+    unexplainedTickBits |= echoedTickBits;
+    pendingTickBits &= ~echoedTickBits;
   }
 
   void countTick(long tick, boolean isNowUp, boolean hasLocalStall) {
+    currentTick = tick;
     unchangedTicks = isNowUp == isUp ? Math.min(unchangedTicks + 1, SETTLING_TICKS) : 0;
     int lateEchoTicks = LATE_ECHO_TICKS + (roundTripMillis > MAX_SHORT_ROUND_TRIP_MILLIS ? 1 : 0);
     boolean isLate = isUp && isNowUp && tick - echoedTick >= lateEchoTicks;

@@ -6,6 +6,8 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,8 +35,9 @@ class BusyClusterHealthTest {
     assertThat(listProblems()).isEmpty();
   }
 
-  @Test
-  void queueingOnAllLinksDegradesNoNode() {
+  @RepeatedTest(20)
+  void queueingOnAllLinksDegradesNoNode(RepetitionInfo repetition) {
+    simulation.runFor(13L * (repetition.getCurrentRepetition() - 1));
     simulation.getNetwork().setConditions(new NetworkConditions(150_000, 250_000, 0, 0, 0, 0));
     simulation.runFor(10_000);
     simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
