@@ -106,7 +106,7 @@ record Cutover(
         }
       }
     }
-    List<String> violations = ConstraintChecker.listViolations(source, target, columns);
+    List<String> violations = ConstraintScans.listViolations(source, target, columns);
     return violations.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -13,7 +13,7 @@ import java.util.Set;
  * Checks the constraints that the stream's rows may violate, although the source has accepted them.
  * Each check scans a table.
  */
-final class ConstraintChecker {
+final class ConstraintScans {
   /** {@code sql} returns the text of a violating row or key, if there is one. */
   private record Check(List<String> qualifiedName, boolean runsInSource, String sql) {}
 
@@ -67,7 +67,7 @@ final class ConstraintChecker {
 
   private static final int MAX_VALUE_LENGTH = 200;
 
-  private ConstraintChecker() {}
+  private ConstraintScans() {}
 
   /** Returns a line for each violated constraint. Both sides must have the same rows. */
   static List<String> listViolations(ImportSource source, SqlSession target, TargetColumns columns)
@@ -82,7 +82,7 @@ final class ConstraintChecker {
                 .createArrayOf(
                     "text", columns.listConvertedColumns(source.listTables()).toArray()));
     Set<List<String>> targetNames =
-        Set.copyOf(target.queryRows(TARGET_CONSTRAINTS, ConstraintChecker::readQualifiedName));
+        Set.copyOf(target.queryRows(TARGET_CONSTRAINTS, ConstraintScans::readQualifiedName));
     var violations = new ArrayList<String>();
     for (Check check : checks) {
       if (targetNames.contains(check.qualifiedName)) {
