@@ -48,10 +48,11 @@ final class ConstraintScans {
           OR EXISTS (SELECT FROM converted_columns WHERE attrelid = conrelid AND attnum = ANY (conkey)))
         UNION ALL SELECT attrelid, conname, false, format(
           'SELECT value::text FROM (SELECT %I AS value FROM %s) c WHERE NOT (%s)', attname, attrelid::regclass, pg_get_expr(conbin, 0))
-        FROM columns JOIN pg_constraint ON contypid = atttypid WHERE oid IN (TABLE collation_checks)
+        FROM columns JOIN pg_type d ON d.oid = atttypid JOIN pg_constraint c ON contypid IN (atttypid, typbasetype)
+        WHERE contypid <> 0 AND c.oid IN (TABLE collation_checks)
         UNION ALL SELECT conrelid, conname, true, format(
-          'SELECT concat_ws('', '', %s) FROM ONLY %s c WHERE (%1$s) IS NOT NULL OR %3$L GROUP BY %1$s HAVING count(*) > 1',
-          names, conrelid::regclass, starts_with(pg_get_constraintdef(oid), 'UNIQUE NULLS NOT DISTINCT'))
+          'SELECT concat_ws('', '', %s) FROM ONLY %s c WHERE (%1$s) IS NOT NULL GROUP BY %1$s HAVING count(*) > 1',
+          names, conrelid::regclass)
         FROM constraints JOIN key_columns USING (oid) WHERE contype = 'u' AND condeferrable
       ) AS checks (table_oid, conname, runs_in_source, sql) JOIN tables t ON t.oid = table_oid ORDER BY 1, 2, 3""";
 
