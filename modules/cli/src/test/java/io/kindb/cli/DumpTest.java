@@ -77,6 +77,9 @@ class DumpTest {
       SET cascade_wait = 0;
       DELETE FROM roots""";
 
+  private static final String CHECK_VALIDITY_QUERY =
+      "SELECT string_agg(conname || '=' || convalidated, ' ' ORDER BY conname) FROM pg_constraint WHERE contype = 'c'";
+
   @TempDir private static Path directory;
   private static TestCluster cluster;
 
@@ -302,10 +305,37 @@ class DumpTest {
 
     restoreDump(createDump());
 
-    assertThat(
-            queryValue(
-                "SELECT string_agg(conname || '=' || convalidated, ' ' ORDER BY conname) FROM pg_constraint WHERE contype = 'c'"))
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
         .isEqualTo("future=false future_day=false ordered=true past=true zoned=false");
+  }
+
+  @Test
+  void dumpsChecksThatRaiseAnErrorInUtcOrLaterAsNotValid() throws Exception {
+    runSql(
+        """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE TABLE t (a timestamptz, b int,
+          CONSTRAINT divided CHECK (24 / extract(hour FROM a) > 0), CONSTRAINT past CHECK (a < now()),
+          CONSTRAINT narrowed CHECK (b <= (current_date - a::date)::smallint));
+        INSERT INTO t VALUES ('2020-01-01 09:00', 0)""");
+
+    assertSameAfterRestore("SELECT count(*) FROM t");
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
+        .isEqualTo("divided=false narrowed=false past=true");
+  }
+
+  @Test
+  void dumpsCheckOfAMaximumAgeAsNotValid() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (a date, CONSTRAINT young CHECK (extract(year FROM age(a::timestamp(0))) < 18),
+          CONSTRAINT born CHECK (age(a) >= '0 days'), CONSTRAINT fixed CHECK (age(a + 1, a) < '2 days'));
+        INSERT INTO t VALUES (current_date - 10)""");
+
+    restoreDump(createDump());
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY)).isEqualTo("born=true fixed=true young=false");
   }
 
   @Test

@@ -207,6 +207,32 @@ class RestoreScriptTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"later_key, FOREIGN KEY (p) REFERENCES t", "later_check, CHECK (p < 9)"})
+  void notValidConstraintAppliesToTheRowsThatFollowIt(String name, String definition)
+      throws Exception {
+    cluster.execute("CREATE DATABASE " + name);
+    Path file =
+        Files.writeString(
+            directory.resolve(name + ".sql"),
+            """
+            CREATE TABLE t (id int PRIMARY KEY, p int);
+            ALTER TABLE t ADD CONSTRAINT %s %s not valid;
+            COPY t FROM stdin;
+            1\t9
+            \\.
+            """
+                .formatted(name, definition));
+    ConnectionSource target = () -> SqlConnections.connectToPeer(cluster.getAddress(0), name, "");
+
+    assertThatThrownBy(() -> Restore.runScript(target, file, 2, _ -> {}))
+        .hasMessageContaining("constraint \"%s\"", name);
+
+    try (Connection connection = target.openConnection()) {
+      assertThat(TestQueries.queryLines(connection, "TABLE t")).isEmpty();
+    }
+  }
+
   /** Release 0.4.0 locked a database with such definitions, for a restore or an import. */
   @Test
   void removalOfAnInterruptedLoadKeepsTheDefinitionsBeforeItsLock() throws Exception {

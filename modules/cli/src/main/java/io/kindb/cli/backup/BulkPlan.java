@@ -41,12 +41,20 @@ final class BulkPlan {
       Pattern.compile(
           "SET |SELECT pg_catalog\\.set_config\\(|COMMENT ON |(?:CREATE|ALTER|DROP) (?:SCHEMA|TYPE|DOMAIN|SEQUENCE|TABLE|INDEX|EXTENSION|(?:OR REPLACE )?(?:FUNCTION|VIEW)) ");
 
+  /** The bulk path skips such a constraint, which applies to the rows that follow it. */
+  private static final Pattern NOT_VALID_CONSTRAINT =
+      Pattern.compile("(?is)ALTER .*\\bNOT\\s+VALID\\b");
+
   private final Set<String> earlyDefinitions = new LinkedHashSet<>();
   private boolean hasRows;
+  private boolean hasNotValidConstraint;
   private boolean hasOtherStatement;
 
   void addStatement(String sql) {
-    hasRows |= sql.startsWith("COPY ");
+    boolean isCopy = sql.startsWith("COPY ");
+    hasRows |= isCopy;
+    hasOtherStatement |= isCopy && hasNotValidConstraint;
+    hasNotValidConstraint |= NOT_VALID_CONSTRAINT.matcher(sql).lookingAt();
     if (hasRows && (KEY.matcher(sql).matches() || INDEX.matcher(sql).lookingAt())) {
       earlyDefinitions.add(sql);
     } else if (!(hasRows ? INDEPENDENT_STATEMENT : PREAMBLE_STATEMENT).matcher(sql).lookingAt()) {

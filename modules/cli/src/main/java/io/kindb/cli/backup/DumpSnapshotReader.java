@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -78,6 +79,23 @@ final class DumpSnapshotReader {
       }
       return results;
     }
+  }
+
+  /** Returns the query's first row, or nothing after a data exception (SQLSTATE class 22). */
+  <T> Optional<T> tryQueryRow(String query, RowMapper<T> mapper) throws SQLException {
+    var session = new SqlSession(connection);
+    session.execute("SAVEPOINT attempt");
+    Optional<T> result = Optional.empty();
+    try {
+      result = Optional.of(queryRows(query, mapper).getFirst());
+    } catch (SQLException exception) {
+      if (!String.valueOf(exception.getSQLState()).startsWith("22")) {
+        throw exception;
+      }
+      session.execute("ROLLBACK TO attempt");
+    }
+    session.execute("RELEASE attempt");
+    return result;
   }
 
   <K, V> Map<K, V> queryMap(String query, RowMapper<K> keyMapper, RowMapper<V> valueMapper)

@@ -1,9 +1,11 @@
 package io.kindb.cli.backup;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,9 +23,14 @@ final class SessionDependentChecks {
   private static final String ZONED_COLUMNS_QUERY =
       "SELECT attrelid, attnum FROM pg_catalog.pg_attribute WHERE attnum > 0 AND format_type(atttypid, NULL) LIKE '% with time zone%'";
 
+  /** The form with one argument, which reads the current date. */
+  private static final String CURRENT_AGE =
+      "(?<age>(?:pg_catalog\\.)?\\bage\\((?:[^(),']++|'[^']*+'|\\((?:[^()]++|\\([^()]*+\\))*+\\))*+\\))";
+
   private static final Pattern CURRENT_TIME =
       Pattern.compile(
-          "(?i)('[^']*+'|\"[^\"]*+\")|(?<time>(?:pg_catalog\\.)?\\b(?:(?:now|(?:clock|statement|transaction)_timestamp)\\(\\)|(?:current_date|current_timestamp|localtimestamp)\\b(?:\\(\\d\\))?))");
+          "(?i)('[^']*+'|\"[^\"]*+\")|(?<time>(?:pg_catalog\\.)?\\b(?:(?:now|(?:clock|statement|transaction)_timestamp)\\(\\)|(?:current_date|current_timestamp|localtimestamp)\\b(?:\\(\\d\\))?))|"
+              + CURRENT_AGE);
 
   /** Matches whatever may read the clock or the time zone, apart from a column. */
   private static final Pattern TIME_EXPRESSION =
@@ -35,7 +42,7 @@ final class SessionDependentChecks {
 
   private SessionDependentChecks() {}
 
-  /** Returns their OIDs. It reads each table that has a check of a time once. */
+  /** Returns their OIDs. It reads each table that has a check of a time, usually once. */
   static Set<Long> findViolatedOids(DumpSnapshotReader snapshot) throws SQLException {
     Set<ColumnId> zonedColumns =
         Set.copyOf(snapshot.queryRows(ZONED_COLUMNS_QUERY, ColumnId::readFrom));
@@ -56,17 +63,32 @@ final class SessionDependentChecks {
             .filter(check -> dependsOnSession(check, zonedColumns))
             .collect(Collectors.groupingBy(Check::tableName));
     var oids = new HashSet<Long>();
-    for (Map.Entry<String, List<Check>> entry : checksByTableName.entrySet()) {
-      String query =
-          entry.getValue().stream()
-              .map(SessionDependentChecks::formatViolation)
-              .collect(Collectors.joining(", ", "SELECT ARRAY[", "] FROM " + entry.getKey()));
-      Boolean[] violations =
-          snapshot.queryRows(query, row -> (Boolean[]) row.getArray(1).getArray()).getFirst();
-      for (int index = 0; index < violations.length; index++) {
-        if (Boolean.TRUE.equals(violations[index])) {
-          oids.add(entry.getValue().get(index).oid);
-        }
+    for (List<Check> checks : checksByTableName.values()) {
+      oids.addAll(testChecks(snapshot, checks));
+    }
+    return oids;
+  }
+
+  /**
+   * Returns the OIDs of the violated ones among the {@code checks} of one table. A check that
+   * raises a data exception, such as an overflow of the later time, would also stop a restore.
+   */
+  private static List<Long> testChecks(DumpSnapshotReader snapshot, List<Check> checks)
+      throws SQLException {
+    String query =
+        checks.stream()
+            .map(SessionDependentChecks::formatViolation)
+            .collect(
+                Collectors.joining(", ", "SELECT ARRAY[", "] FROM " + checks.getFirst().tableName));
+    Optional<Boolean[]> violations =
+        snapshot.tryQueryRow(query, row -> (Boolean[]) row.getArray(1).getArray());
+    var oids = new ArrayList<Long>();
+    for (int index = 0; index < checks.size(); index++) {
+      Check check = checks.get(index);
+      if (violations.isEmpty() && checks.size() > 1) {
+        oids.addAll(testChecks(snapshot, List.of(check)));
+      } else if (violations.isEmpty() || Boolean.TRUE.equals(violations.get()[index])) {
+        oids.add(check.oid);
       }
     }
     return oids;
@@ -88,7 +110,9 @@ final class SessionDependentChecks {
             .matcher(check.expression)
             .replaceAll(
                 match -> {
-                  if (match.group("time") == null) {
+                  if (match.group("age") != null) {
+                    return "($0 + interval '100 years')";
+                  } else if (match.group("time") == null) {
                     return "$0";
                   }
                   return match.group().equalsIgnoreCase("current_date")
