@@ -44,6 +44,13 @@ public interface NestedStatements {
       StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds);
 
   /**
+   * Runs {@code body}, which neither writes nor locks, also through its functions. It sees the
+   * attempt's writes so far, but not their referential actions, and it causes no check of them.
+   */
+  <T> Promise<T> executeQuery(
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds);
+
+  /**
    * Buffers and checks the attempt's writes so far. Yields, in their order, the changes that
    * referential actions have made to the {@linkplain #watchActions watched} tables since the last
    * call.

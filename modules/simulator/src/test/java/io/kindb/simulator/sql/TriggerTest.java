@@ -256,7 +256,6 @@ class TriggerTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("a trigger's read of the table checks the earlier rows' foreign keys")
   void childPrecedesItsParentBesideATriggerThatReadsTheirTable() {
     client.query(
         """

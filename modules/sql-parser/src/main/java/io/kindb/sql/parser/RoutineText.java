@@ -36,6 +36,9 @@ public record RoutineText(
   private static final Set<String> KEYWORD_FUNCTIONS =
       Set.of("extract", "substring", "trim", "overlay");
 
+  /** Matches the tokens that are no name. A name needs no letter. */
+  private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}&&[^_]]*");
+
   private static final Pattern TIMESTAMP_ASSIGNMENT =
       Pattern.compile(
           "new \\. (\\S+) :?= (?:current_timestamp|(?:now|(?:clock|statement|transaction)_timestamp) \\( \\)) ; ");
@@ -68,7 +71,7 @@ public record RoutineText(
       words.add(word);
       previous = word;
     }
-    calledNames.removeIf(name -> name.chars().noneMatch(Character::isLetter));
+    calledNames.removeIf(name -> PUNCTUATION.matcher(name).matches());
     return new RoutineText(
         readsTables,
         hasEffects,

@@ -100,10 +100,21 @@ final class FunctionHost extends RoutineHost {
     StatementSettings settings = caller.createStatementSettings();
     return (plan.hasIrreversibleEffects() ? rows.disableRetry() : Promise.done())
         .then(
-            _ ->
-                caller.allowsWrites
-                    ? frame.getNestedStatements().executeStatement(settings, body, tableIds)
-                    : rows.executeQuery(settings, body, tableIds));
+            _ -> {
+              if (!caller.allowsWrites) {
+                return rows.executeQuery(settings, body, tableIds);
+              }
+              NestedStatements nested = frame.getNestedStatements();
+              return isReadOnly(plan)
+                  ? nested.executeQuery(settings, body, tableIds)
+                  : nested.executeStatement(settings, body, tableIds);
+            });
+  }
+
+  private static boolean isReadOnly(Plan plan) {
+    return !plan.command().isWrite()
+        && !plan.hasIrreversibleEffects()
+        && (plan.routines() == null || plan.routines().access() != Routine.Access.EFFECTS);
   }
 
   private boolean needsOwnSnapshot(Plan plan) {

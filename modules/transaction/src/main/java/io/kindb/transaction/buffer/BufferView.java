@@ -29,6 +29,7 @@ final class BufferView {
 
   private long modificationCount;
   private long copiedRowCount;
+  private @Nullable CallerWrites callerWrites;
 
   private record ScanTarget(int tableId, @Nullable Integer indexId) {}
 
@@ -41,7 +42,20 @@ final class BufferView {
   }
 
   @Nullable RowChange findChange(byte[] key) {
-    return findVisibleChange(buffer.findChange(key));
+    RowChange change = findCallerChange(key);
+    return change != null ? change : findVisibleChange(buffer.findChange(key));
+  }
+
+  void setCallerWrites(@Nullable CallerWrites callerWrites) {
+    this.callerWrites = callerWrites;
+  }
+
+  private @Nullable RowChange findCallerChange(byte[] key) {
+    return callerWrites == null ? null : callerWrites.findChange(key);
+  }
+
+  boolean isEmpty() {
+    return buffer.getSize() == 0 && callerWrites == null;
   }
 
   int getSize() {
@@ -52,7 +66,8 @@ final class BufferView {
    * Returns the last visible change of {@code key} among the buffer's first {@code size} changes.
    */
   @Nullable RowChange findChange(byte[] key, int size) {
-    return findVisibleChange(buffer.findChange(key, size));
+    RowChange change = findCallerChange(key);
+    return change != null ? change : findVisibleChange(buffer.findChange(key, size));
   }
 
   /** Returns the row of {@code change}, without the columns that are younger than {@code table}. */
@@ -75,6 +90,17 @@ final class BufferView {
    * the copies of ranges exceed the size of the buffer, all further ranges share one copy.
    */
   RangeRows findRows(TableSchema table, @Nullable IndexSchema index, KeyRange range) {
+    RangeRows buffered = findBufferedRows(table, index, range);
+    if (callerWrites == null || range.isEmpty()) {
+      return buffered;
+    }
+    NavigableMap<byte[], Row> rows =
+        callerWrites.mergeRows(buffered.rows, table.getId(), index, range);
+    return new RangeRows(rows, rows.size() * COPIED_ROW_BYTES);
+  }
+
+  private RangeRows findBufferedRows(
+      TableSchema table, @Nullable IndexSchema index, KeyRange range) {
     if (modificationCount != buffer.getModificationCount()) {
       modificationCount = buffer.getModificationCount();
       copiedRowCount = 0;

@@ -56,6 +56,11 @@ public final class RowReader {
     this.buffer = buffer;
   }
 
+  /** Lets {@link #getRows} and the cursors see {@code callerWrites}. It must precede all reads. */
+  public void setCallerWrites(@Nullable CallerWrites callerWrites) {
+    view.setCallerWrites(callerWrites);
+  }
+
   /** Reads rows by key. The result has null for a null key and for an absent row. */
   public Promise<List<@Nullable Row>> getRows(TableSchema table, List<byte @Nullable []> rowKeys) {
     return readRows(table, rowKeys, keys::getRows);
@@ -233,7 +238,7 @@ public final class RowReader {
 
   /** Projected rows have no keys, so they cannot be merged with buffered changes. */
   public ValueCursor openValueCursor(ScanRange range, RowProjection projection) {
-    if (buffer.getSize() == 0) {
+    if (view.isEmpty()) {
       return new ProjectedCursor(keys, range, projection);
     }
     return openCursor(range).toValueCursor();

@@ -70,7 +70,7 @@ final class TermCursor implements RowCursor {
         restrictsPrimaryKey ? table.getPrimaryKeyCodec().encodePrefix(search.scopeValues()) : null;
     lists = new PostingLists(keys, search.query(), this::createRange);
     var ownRowsByKey = new TreeMap<byte[], Row>(Keys.LOGICAL_ORDER);
-    if (visibleChangeCount > 0) {
+    if (!buffer.isEmpty()) {
       for (KeyRange range : lists.listCoveringRanges()) {
         buffer.findRows(table, search.index(), range).rows().values().stream()
             .filter(row -> isInScope(row.key()))

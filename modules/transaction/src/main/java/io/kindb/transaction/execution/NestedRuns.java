@@ -11,9 +11,11 @@ import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.TableAccess;
+import io.kindb.transaction.buffer.CallerWrites;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the nested statements of one {@link StatementAttempt}, each under the newest catalog
@@ -58,14 +60,14 @@ final class NestedRuns {
   }
 
   <T> Promise<T> executeStatement(
-      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds) {
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds, @Nullable CallerWrites callerWrites) {
     usedTableIds.addAll(tableIds);
     long selectionCount = state.getTargetSelectionCount();
     long waitCount = countWaits();
     // A version that no partition has confirmed may precede the statement's start.
     return attempt
         .confirmCatalog()
-        .then(_ -> startRun(settings, addCatalogCheck(body)))
+        .then(_ -> startRun(settings, wrapBody(body, callerWrites)))
         .andFinally(
             () -> {
               hasFixedTargets |=
@@ -105,7 +107,8 @@ final class NestedRuns {
         .andFinally(ownState::close);
   }
 
-  private <T> StatementBody<T> addCatalogCheck(StatementBody<T> body) {
+  /** Each attempt at the result checks its catalog version, and reads {@code callerWrites}. */
+  private <T> StatementBody<T> wrapBody(StatementBody<T> body, @Nullable CallerWrites callerWrites) {
     return new StatementBody<>() {
       @Override
       public TableAccess describeAccess(Schema schema) {
@@ -114,9 +117,11 @@ final class NestedRuns {
 
       @Override
       public Promise<T> run(RowAccess rows) {
-        if (!isEquivalent(((StatementAttempt) rows).schema, Set.of())) {
+        var nested = (StatementAttempt) rows;
+        if (!isEquivalent(nested.schema, Set.of())) {
           throw new Supersession();
         }
+        nested.getReads().setCallerWrites(callerWrites);
         return body.run(rows);
       }
     };

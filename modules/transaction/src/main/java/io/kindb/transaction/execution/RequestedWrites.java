@@ -4,6 +4,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Bytes;
+import io.kindb.transaction.buffer.CallerWrites;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.TransactionSize;
 import io.kindb.transaction.buffer.WriteBuffer;
@@ -49,6 +50,11 @@ final class RequestedWrites {
   private int bufferedCount;
 
   private int classifiedCount;
+
+  /** Has the unbuffered writes among the first {@link #exposedCount}. */
+  private @Nullable CallerWrites callerWrites;
+
+  private int exposedCount;
   private Set<TableSchema> unbufferedTables = Set.of();
 
   RequestedWrites(WriteBuffer buffer, InsertPlanner planner) {
@@ -82,9 +88,21 @@ final class RequestedWrites {
     return unbufferedTables;
   }
 
+  /** Returns the unbuffered writes for a nested query, or null if there is none. */
+  @Nullable CallerWrites exposeUnbufferedWrites() {
+    for (; exposedCount < getWrites().size(); exposedCount++) {
+      if (callerWrites == null) {
+        callerWrites = new CallerWrites();
+      }
+      callerWrites.addWrite(writes.get(exposedCount));
+    }
+    return callerWrites;
+  }
+
   /** Keeps the writes so far only for lookups. */
   void markBuffered() {
-    bufferedCount = classifiedCount = getWrites().size();
+    bufferedCount = classifiedCount = exposedCount = getWrites().size();
+    callerWrites = null;
     newRowsByUniqueKey = Map.of();
     unbufferedTables = Set.of();
     byteCount = 0;

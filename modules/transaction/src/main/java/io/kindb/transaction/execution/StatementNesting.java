@@ -12,6 +12,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.buffer.CallerWrites;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
@@ -58,11 +59,35 @@ final class StatementNesting implements NestedStatements {
   public <T> Promise<T> executeStatement(
       StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds) {
     return bufferEarlyWrites(tableIds)
-        .then(_ -> attempt.getReads().validateReads())
+        .then(_ -> runStatement(settings, body, tableIds, /* callerWrites= */ null));
+  }
+
+  @Override
+  public <T> Promise<T> executeQuery(
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds) {
+    // An attempt that is itself such a query writes nothing, and passes on its caller's writes.
+    CallerWrites callerWrites = attempt.getReads().findCallerWrites();
+    return runStatement(
+        settings,
+        body,
+        tableIds,
+        callerWrites != null ? callerWrites : attempt.getWrites().exposeUnbufferedWrites(tableIds));
+  }
+
+  private <T> Promise<T> runStatement(
+      StatementSettings settings,
+      StatementBody<T> body,
+      Set<Integer> tableIds,
+      @Nullable CallerWrites callerWrites) {
+    return attempt
+        .getReads()
+        .validateReads()
         .then(
             _ -> {
               beginChanges();
-              return attempt.getNestedRuns().executeStatement(settings, body, tableIds);
+              return attempt
+                  .getNestedRuns()
+                  .executeStatement(settings, body, tableIds, callerWrites);
             });
   }
 

@@ -20,6 +20,7 @@ import io.kindb.transaction.TargetFilter;
 import io.kindb.transaction.TermSearch;
 import io.kindb.transaction.UnlockedReads;
 import io.kindb.transaction.ValueCursor;
+import io.kindb.transaction.buffer.CallerWrites;
 import io.kindb.transaction.buffer.RowReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ final class StatementReads implements RowReads {
   private final int earlierStatementCount;
   private final List<TableSchema> readTables = new ArrayList<>(1);
   private @Nullable PinnedView pinnedView;
+  private @Nullable CallerWrites callerWrites;
 
   /** Whether the body has read rows other than for ON CONFLICT, which the commit verifies. */
   private boolean hasQueried;
@@ -217,6 +219,16 @@ final class StatementReads implements RowReads {
 
   @Nullable TargetSnapshot findTargetSnapshot() {
     return targetSnapshot;
+  }
+
+  /** Must precede all reads of a nested statement. */
+  void setCallerWrites(@Nullable CallerWrites callerWrites) {
+    this.callerWrites = callerWrites;
+    reader.setCallerWrites(callerWrites);
+  }
+
+  @Nullable CallerWrites findCallerWrites() {
+    return callerWrites;
   }
 
   KeyReader getKeyReader() {

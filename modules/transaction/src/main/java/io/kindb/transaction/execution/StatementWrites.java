@@ -17,6 +17,7 @@ import io.kindb.transaction.RowLocks;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.RowWrites;
 import io.kindb.transaction.WaitPolicy;
+import io.kindb.transaction.buffer.CallerWrites;
 import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.constraint.DeletedAncestorCheck;
@@ -110,6 +111,13 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
         writes.listUnbufferedWrites(),
         List.copyOf(uncheckedPuts),
         conflictFinder == null ? _ -> false : conflictFinder::wasAbsent);
+  }
+
+  /** Returns the unbuffered writes for a query of {@code tableIds}, or null if it can see none. */
+  @Nullable CallerWrites exposeUnbufferedWrites(Set<Integer> tableIds) {
+    return getUnbufferedTables().stream().anyMatch(table -> tableIds.contains(table.getId()))
+        ? writes.exposeUnbufferedWrites()
+        : null;
   }
 
   Set<TableSchema> getUnbufferedTables() {
