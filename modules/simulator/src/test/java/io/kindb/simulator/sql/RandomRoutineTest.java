@@ -68,7 +68,6 @@ class RandomRoutineTest {
                       .execute("CREATE TABLE unrelated (id serial PRIMARY KEY)")
                       .then(_ -> migration.execute("DROP TABLE unrelated"))
                       .map(SqlResult::requireSuccess)
-                      .then(_ -> migration.execute("SELECT pg_sleep(0.02)"))
                       .map(_ -> !outcome.isDone()));
       outcome.complete(target.execute(connectionName, sql, copyData));
       cluster.getSimulation().await(changes);
@@ -95,7 +94,7 @@ class RandomRoutineTest {
     long firstSeed = Long.getLong("routines.firstSeed", 1);
     // The first seeds have failed once.
     return LongStream.concat(
-        LongStream.of(17, 27, 1243, 1361),
+        LongStream.of(17, 27, 1243, 1361, 5025, 5039),
         LongStream.range(firstSeed, firstSeed + Long.getLong("routines.seeds", 6)));
   }
 }

@@ -39,6 +39,9 @@ public final class StatementRun<T> {
           Reason.PARTITION_BEHIND,
           Reason.SCHEMA_CHANGING);
 
+  /** After this many, an attempt confirms its catalog version before its body, and not after it. */
+  private static final int MAX_UNCONFIRMED_ATTEMPT_COUNT = 2;
+
   private final TransactionState state;
   private final CompletionMode kind;
   private final StatementSettings settings;
@@ -46,6 +49,10 @@ public final class StatementRun<T> {
   private Snapshot snapshot;
   private AttemptMode mode;
   private boolean isNested;
+
+  /** Counts the attempts whose catalog version was replaced before a partition confirmed it. */
+  private int unconfirmedAttemptCount;
+
   private @Nullable RetryWait retries;
 
   private @Nullable StatementAttempt statementAttempt;
@@ -149,6 +156,7 @@ public final class StatementRun<T> {
     }
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (statementAttempt != null && statementAttempt.getCatalogVersion() != schema.getVersion()) {
+      unconfirmedAttemptCount += statementAttempt.getKeyReader().isVersionConfirmed() ? 0 : 1;
       mode =
           mode.withNewCatalog(
               statementAttempt.getKeyReader().isVersionConfirmed(),
@@ -166,7 +174,14 @@ public final class StatementRun<T> {
       return attempt.confirmCatalog().then(_ -> runValidatedBody(attempt));
     }
     return mode.needsGlobalSnapshot() || (kind == CompletionMode.IN_BLOCK && isRepeatableRead())
-        ? attempt.getKeyReader().requireGlobalTimestamp().then(_ -> runValidatedBody(attempt))
+        ? attempt.getKeyReader().requireGlobalTimestamp().then(_ -> startBody(attempt))
+        : startBody(attempt);
+  }
+
+  /** A body that outlasts each catalog version before its first request would never finish. */
+  private Promise<T> startBody(StatementAttempt attempt) {
+    return unconfirmedAttemptCount >= MAX_UNCONFIRMED_ATTEMPT_COUNT
+        ? attempt.confirmCatalog().then(_ -> runValidatedBody(attempt))
         : runValidatedBody(attempt);
   }
 
