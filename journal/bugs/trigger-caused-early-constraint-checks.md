@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** Every EXCEPTION block, and every nested statement with a reading function, buffered and checked all earlier rows.
 
-**Fix.** The analysis lists the tables that a function can reach, and only those cause the buffering. Deferrable keys are checked at the statement's end. Foreign keys are still checked early if the table is reached, which is a known issue.
+**Fix.** The analysis lists the tables that a function can reach, and only those cause the buffering. Deferrable keys are checked at the statement's end. For foreign keys, see `function-saw-the-actions-of-earlier-rows.md`.
 
 **Cost.** One more check for a statement with such a key.
 

@@ -268,6 +268,22 @@ class TriggerTest extends TwoClientTestBase {
   }
 
   @Test
+  @ExpectedFailure("a nested write of a child table runs the earlier rows' referential actions")
+  void deleteIgnoresItsCascadesBesideAFunctionThatWritesTheChildren() {
+    client.query(
+        """
+    CREATE TABLE members (id int PRIMARY KEY);
+    CREATE TABLE follows (source_id int PRIMARY KEY REFERENCES members ON DELETE CASCADE, target_id int);
+    CREATE FUNCTION touch_followers(member_id int) RETURNS bool LANGUAGE plpgsql AS
+      'BEGIN UPDATE follows SET target_id = member_id WHERE target_id = member_id; RETURN found; END'""");
+    client.query("INSERT INTO members VALUES (1), (2); INSERT INTO follows VALUES (1, 2), (2, 1)");
+
+    client.query("DELETE FROM members WHERE touch_followers(id)");
+
+    assertThat(countRows("members")).isZero();
+  }
+
+  @Test
   void variablesAndResultsAreLimitedInMemory() {
     client.query(
         "CREATE FUNCTION endless() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN LOOP RETURN NEXT repeat('x', 1000000); END LOOP; END $$");

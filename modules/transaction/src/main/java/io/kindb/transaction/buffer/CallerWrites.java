@@ -21,8 +21,7 @@ public final class CallerWrites {
   private final NavigableMap<byte[], RowChange> changesByKey = new TreeMap<>(Keys.LOGICAL_ORDER);
 
   /** Has the indexes that a query has searched. */
-  private final Map<Integer, Map<Integer, IndexEntries>> entriesByTableAndIndexId =
-      new TreeMap<>();
+  private final Map<Integer, Map<Integer, IndexEntries>> entriesByTableAndIndexId = new TreeMap<>();
 
   /** Adds {@code write}, which must not be a blind delete. */
   public void addWrite(RowWrite write) {

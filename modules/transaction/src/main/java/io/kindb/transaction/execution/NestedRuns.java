@@ -60,7 +60,10 @@ final class NestedRuns {
   }
 
   <T> Promise<T> executeStatement(
-      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds, @Nullable CallerWrites callerWrites) {
+      StatementSettings settings,
+      StatementBody<T> body,
+      Set<Integer> tableIds,
+      @Nullable CallerWrites callerWrites) {
     usedTableIds.addAll(tableIds);
     long selectionCount = state.getTargetSelectionCount();
     long waitCount = countWaits();
@@ -108,7 +111,8 @@ final class NestedRuns {
   }
 
   /** Each attempt at the result checks its catalog version, and reads {@code callerWrites}. */
-  private <T> StatementBody<T> wrapBody(StatementBody<T> body, @Nullable CallerWrites callerWrites) {
+  private <T> StatementBody<T> wrapBody(
+      StatementBody<T> body, @Nullable CallerWrites callerWrites) {
     return new StatementBody<>() {
       @Override
       public TableAccess describeAccess(Schema schema) {

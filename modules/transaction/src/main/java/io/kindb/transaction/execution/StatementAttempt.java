@@ -95,7 +95,8 @@ final class StatementAttempt implements RowAccess {
   @Override
   public <T> Promise<T> executeQuery(
       StatementSettings nestedSettings, StatementBody<T> body, Set<Integer> tableIds) {
-    return getNestedRuns().executeStatement(nestedSettings, body, tableIds, reads.findCallerWrites());
+    return getNestedRuns()
+        .executeStatement(nestedSettings, body, tableIds, reads.findCallerWrites());
   }
 
   NestedRuns getNestedRuns() {
