@@ -37,12 +37,12 @@ After a backfill, the block is consistent if either side is unchanged: what it r
 `*` can still lack a new column until `COMMIT` returns. Making it wait would pause every query of an ORM during each online migration.
 
 Two guesses were wrong. The lock at the commit seemed free for open transactions, but [failed them](../bugs/commit-lock-failed-open-transactions.md).
-And a block that had published nothing began its commit with the locking version, where an unavailable partition would have kept it. Such a block now first publishes a version without changes.
+And a block began its commit with the locking version, where an unavailable partition [kept it](../bugs/commit-in-an-outage-blocked-readers.md). It now first publishes a version without changes.
 
 ## Write pauses
 
 Three nodes shared four CPUs of a loaded machine, with 12 partitions and 10,000 tasks. One client updated tasks in blocks, and one read them. Each figure is the median, over ten migrations, of the slowest request during the block, in three alternating runs.
-No request failed. The figures precede the version without changes, which lengthens the third block by one rollout but adds no pause.
+No request failed. The figures precede the version without changes, which lengthens each block by one rollout, and with it the pause of a table that is locked already.
 
 | Block | Write, 0.4.0 | Write, now | Read, 0.4.0 | Read, now |
 |---|---|---|---|---|

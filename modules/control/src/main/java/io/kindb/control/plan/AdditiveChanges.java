@@ -72,7 +72,8 @@ final class AdditiveChanges {
         && staged.base().sequences().stream()
             .allMatch(sequence -> keepsSequence(sequence, sequences.get(sequence.id())))
         && staged.base().objects().stream()
-            .allMatch(object -> keepsObject(object, objects.get(object.id())));
+            .allMatch(object -> keepsObject(object, objects.get(object.id())))
+        && TriggerDependencies.areUnchanged(staged.base(), change.target());
   }
 
   private List<Table> listExistingTables() {

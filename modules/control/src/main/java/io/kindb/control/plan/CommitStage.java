@@ -70,16 +70,11 @@ public final class CommitStage {
    */
   public BatchPlan planBatch(boolean canListElements) {
     // An unavailable partition stops a rollout. It should stop one for which no statement waits.
-    boolean needsProbe =
-        isObservable && CatalogDelta.compute(staged.base(), staged.shared()).isEmpty();
     List<BatchPlan.Stage> stages =
         List.of(
-            new BatchPlan.Stage(staged.shared(), List.of(), needsProbe),
+            new BatchPlan.Stage(staged.shared(), List.of(), /* needsVersion= */ isObservable),
             new BatchPlan.Stage(createPreparedCatalog(false, canListElements), List.of()),
-            new BatchPlan.Stage(
-                createPreparedCatalog(true, canListElements),
-                List.of(),
-                !writtenTableIds.isEmpty()));
+            new BatchPlan.Stage(createPreparedCatalog(true, canListElements), List.of()));
     return BatchPlan.create(
         staged, staged.shared(), stages, raiseEpochs(listPublishedCatalogs()), List.of());
   }

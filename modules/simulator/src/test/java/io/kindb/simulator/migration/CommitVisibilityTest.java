@@ -182,10 +182,12 @@ class CommitVisibilityTest {
     assertThat(otherClient.awaitResult("COMMIT").error()).isNull();
   }
 
-  @Test
-  void commitThatWaitsForAPartitionLocksNothing() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", ADD note text"})
+  void commitThatWaitsForAPartitionLocksNothing(String publishedAddition) {
     client.query(
-        "BEGIN; INSERT INTO versions VALUES (1); ALTER TABLE invoices ALTER amount SET DEFAULT 2");
+        "BEGIN; INSERT INTO versions VALUES (1); ALTER TABLE invoices ALTER amount SET DEFAULT 2"
+            + publishedAddition);
     simulation.setCallDelay(
         call ->
             call instanceof PartitionRequest.Envelope envelope

@@ -289,6 +289,58 @@ class TableLockRuleTest extends TwoClientTestBase {
     assertThat(countRows("tasks WHERE second = points")).isEqualTo(3_100);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE VIEW \"Rates\" AS SELECT 2 AS rate",
+        "CREATE OR REPLACE VIEW base_rates AS SELECT 2 AS rate",
+        "CREATE FUNCTION get_rate(int) RETURNS int LANGUAGE sql AS 'SELECT 2'"
+      })
+  void changeOfWhatATriggerUsesIsNotAdditive(String change) {
+    createRateTrigger();
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query("INSERT INTO tasks VALUES (0)");
+    assertLockIsTooLate(change);
+  }
+
+  @Test
+  void changeOfWhatNoTriggerUsesIsAdditive() {
+    createRateTrigger();
+    client.query("CREATE VIEW report AS SELECT id FROM tasks");
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query("INSERT INTO tasks VALUES (0)");
+    client.query(
+        """
+        CREATE OR REPLACE VIEW report AS SELECT id, first FROM tasks;
+        CREATE FUNCTION count_tasks(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
+        COMMIT""");
+
+    assertThat(countRows("report WHERE first IS NULL")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure("the insert misses the backfill, but reads the tables from before the block")
+  void writeThatTheBackfillMissesReadsTheBlocksRows() {
+    client.query(BEGIN + FIRST_BACKFILL + "INSERT INTO versions VALUES (7)");
+    Promise<SqlResult> insert =
+        otherClient.execute("INSERT INTO tasks VALUES (0, 0, (SELECT max(number) FROM versions))");
+    simulation.runFor(500);
+    client.query("COMMIT");
+    simulation.await(insert).requireSuccess();
+
+    assertThat(countRows("tasks WHERE id = 0 AND points = 7")).isEqualTo(1);
+  }
+
+  private void createRateTrigger() {
+    client.query(
+        """
+        CREATE VIEW base_rates AS SELECT 1 AS rate;
+        CREATE VIEW "Rates" AS SELECT rate FROM base_rates;
+        CREATE FUNCTION get_rate(numeric) RETURNS int LANGUAGE sql AS 'SELECT rate FROM "Rates"';
+        CREATE FUNCTION set_points() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.points := GET_RATE(NEW.id); RETURN NEW; END';
+        CREATE TRIGGER set_points BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION set_points()""");
+  }
+
   @Test
   @ExpectedFailure("the trigger writes an existing column, so the UPDATE is locked and buffered")
   void backfillWithATimestampTriggerStaysOnline() {

@@ -172,7 +172,7 @@ class PrivilegeChangeTest extends TwoClientTestBase {
       })
   void definerFunctionThatNeedsItsOwnersPrivilegesIsRefused(String statement) {
     client.query(
-        "CREATE FUNCTION run() RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN %s; RETURN 1; EXCEPTION WHEN insufficient_privilege THEN RETURN 0; END $$"
+        "CREATE FUNCTION run() RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN %s; RETURN 1; EXCEPTION WHEN insufficient_privilege OR OTHERS THEN RETURN 0; END $$"
             .formatted(statement));
 
     assertFails("SELECT run()", SqlState.FEATURE_NOT_SUPPORTED);

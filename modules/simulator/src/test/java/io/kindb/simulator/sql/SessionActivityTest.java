@@ -69,6 +69,16 @@ class SessionActivityTest {
   }
 
   @Test
+  void hidesAPasswordWhoseKeywordIsTruncated() {
+    holder.executeQuery("SELECT 'secret' %s AS password".formatted(" ".repeat(2000)));
+
+    assertThat(
+            operator.executeQuery(
+                "SELECT query FROM pg_stat_activity WHERE application_name = 'holder'"))
+        .containsExactly(List.of("SELECT ?"));
+  }
+
+  @Test
   void warnsOfANodeThatDoesNotAnswer() {
     cluster.killNode(0);
 

@@ -5,7 +5,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.parser.LiteralMasker;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The running or last statement of one session. It reports each to the loop's monitor. */
@@ -18,6 +17,9 @@ public final class SessionActivity {
   private final int roleId;
   private final DatabaseEntry database;
   private String query = "";
+
+  /** Whether {@link #query} is truncated, and its complete text has the word "password". */
+  private boolean isTruncatedWithPassword;
 
   /** The text of a running Parse, which counts as a query only if it fails. */
   private @Nullable String parsedText;
@@ -83,6 +85,7 @@ public final class SessionActivity {
   /** Called for a Query message, which may hold several statements, and for an Execute. */
   public void startQuery(String sql, long wallClockMicros) {
     query = truncateQuery(sql);
+    isTruncatedWithPassword = query.length() < sql.length() && containsPassword(sql);
     kind = StatementKind.OTHER;
     running = true;
     normalizedQuery = null;
@@ -140,9 +143,23 @@ public final class SessionActivity {
 
   /** Returns the query, without its constants if one of them may be a password. */
   public String getQuery() {
-    return query.toLowerCase(Locale.ROOT).contains("password")
+    return isTruncatedWithPassword || containsPassword(query)
         ? LiteralMasker.maskLiterals(query)
         : query;
+  }
+
+  /** Searches for the word's rarest letter, since {@code sql} may be too long to copy. */
+  private static boolean containsPassword(String sql) {
+    return containsPassword(sql, 'w') || containsPassword(sql, 'W');
+  }
+
+  private static boolean containsPassword(String sql, char letter) {
+    for (int index = sql.indexOf(letter); index >= 0; index = sql.indexOf(letter, index + 1)) {
+      if (sql.regionMatches(true, index - "pass".length(), "password", 0, "password".length())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns null before the first query. */

@@ -65,8 +65,7 @@ public final class Privileges {
    * not recorded.
    */
   public static SqlException createDefinerError(String operation) {
-    return SqlException.createUnsupported(
-            "a SECURITY DEFINER function whose result depends on its owner's privileges")
+    return new DefinerException()
         .withField(SqlException.Field.DETAIL, "The function needs " + operation + ".")
         .withField(
             SqlException.Field.HINT,

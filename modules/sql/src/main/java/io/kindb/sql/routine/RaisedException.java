@@ -2,6 +2,7 @@ package io.kindb.sql.routine;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.role.DefinerException;
 import io.kindb.sql.type.PostgresList;
 import java.util.List;
 
@@ -35,9 +36,12 @@ final class RaisedException extends SqlException {
                     "unrecognized exception condition \"%s\"".formatted(condition)));
   }
 
-  /** Returns whether the handler of {@code condition} applies. No handler stops a cancellation. */
+  /**
+   * Returns whether the handler of {@code condition} applies. No handler stops a cancellation or a
+   * {@link DefinerException}.
+   */
   static boolean matchesCondition(SqlException error, String condition) {
-    if (error.getSqlState() == SqlState.QUERY_CANCELED) {
+    if (error.getSqlState() == SqlState.QUERY_CANCELED || error instanceof DefinerException) {
       return false;
     }
     if (condition.equals("others")) {
