@@ -36,19 +36,18 @@ public interface NestedStatements {
   }
 
   /**
-   * Runs {@code body}, after it has applied the attempt's writes if they could concern it.
+   * Runs {@code body}, which sees the attempt's writes so far. Their referential actions and checks
+   * precede it only if they concern {@code affectedTableIds}.
    *
    * @param tableIds the tables that it may access, also through its functions and triggers
+   * @param affectedTableIds those that it may write, lock or check. If it both writes and has
+   *     nested statements, they include {@code tableIds}.
    */
   <T> Promise<T> executeStatement(
-      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds);
-
-  /**
-   * Runs {@code body}, which neither writes nor locks, also through its functions. It sees the
-   * attempt's writes so far, but not their referential actions, and it causes no check of them.
-   */
-  <T> Promise<T> executeQuery(
-      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds);
+      StatementSettings settings,
+      StatementBody<T> body,
+      Set<Integer> tableIds,
+      Set<Integer> affectedTableIds);
 
   /**
    * Buffers and checks the attempt's writes so far. Yields, in their order, the changes that

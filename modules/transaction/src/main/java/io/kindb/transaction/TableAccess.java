@@ -4,6 +4,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.TableSchema;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -49,7 +50,11 @@ public record TableAccess(
   public record Modification(Kind kind, TableSchema table, IntPredicate isAssigned) {
     private boolean triggersAction(ForeignKey key) {
       return changesChildren(kind == Kind.DELETE ? key.onDelete() : key.onUpdate())
-          && key.parentColumnIds().stream().anyMatch(isAssigned::test);
+          && assignsParentKey(key);
+    }
+
+    private boolean assignsParentKey(ForeignKey key) {
+      return key.parentColumnIds().stream().anyMatch(isAssigned::test);
     }
   }
 
@@ -60,6 +65,26 @@ public record TableAccess(
       addChildTables(modification.table, modification::triggersAction, tableIds);
     }
     tables.forEach(table -> tableIds.add(table.getId()));
+    return tableIds;
+  }
+
+  /**
+   * Returns the ids of the tables that {@code modification} and its actions can change, or search
+   * for a reference that blocks them.
+   */
+  public static SortedSet<Integer> listAffectedTableIds(Modification modification) {
+    var tableIds = new TreeSet<>(Set.of(modification.table.getId()));
+    var changedIds = new TreeSet<Integer>();
+    addChildTables(modification.table, modification::triggersAction, changedIds);
+    var pendingEdges = new ArrayDeque<>(modification.table.getChildEdges());
+    pendingEdges.removeIf(edge -> !modification.assignsParentKey(edge.getForeignKey()));
+    while (!pendingEdges.isEmpty()) {
+      TableSchema child = pendingEdges.remove().getChild();
+      tableIds.add(child.getId());
+      if (changedIds.remove(child.getId())) {
+        pendingEdges.addAll(child.getChildEdges());
+      }
+    }
     return tableIds;
   }
 

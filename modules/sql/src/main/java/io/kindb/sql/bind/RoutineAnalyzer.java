@@ -110,7 +110,13 @@ final class RoutineAnalyzer {
       if (text.words().contains(table.name())) {
         tableIds.add(table.id());
         if (text.hasEffects() && source.isBelowVolatile) {
-          tableIds.addAll(addWrittenTable(schema.getTable(table.id())));
+          TableSchema written = schema.getTable(table.id());
+          tableIds.addAll(addWrittenTable(written));
+          if (text.words().contains("delete")) {
+            tableIds.addAll(
+                TableAccess.listAffectedTableIds(
+                    new TableAccess.Modification(TableAccess.Kind.DELETE, written, _ -> true)));
+          }
         }
       }
     }

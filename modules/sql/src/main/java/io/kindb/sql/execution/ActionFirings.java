@@ -153,12 +153,14 @@ final class ActionFirings {
         List.copyOf(correctionsByTable.values()),
         group -> {
           RowConstraints constraints = runner.bindConstraints(frame, group.getFirst().table);
+          Set<Integer> tableIds = Set.of(constraints.table().getId());
           return frame
               .getNestedStatements()
               .executeStatement(
                   runner.createStatementSettings(),
                   rows -> correctRows(rows, constraints, group),
-                  Set.of(constraints.table().getId()));
+                  tableIds,
+                  tableIds);
         });
   }
 

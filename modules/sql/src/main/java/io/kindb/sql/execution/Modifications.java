@@ -34,6 +34,16 @@ public final class Modifications {
     };
   }
 
+  /** Returns null unless the plan with this {@code root} is an INSERT whose WITH does not write. */
+  public static @Nullable TableSchema findInsertTarget(Operator root) {
+    return switch (root) {
+      case Project returning -> findInsertTarget(returning.input());
+      case Insert insert -> insert.constraints().table();
+      case Upsert upsert -> upsert.constraints().table();
+      default -> null;
+    };
+  }
+
   /** Returns whether the plan with this {@code root} is an INSERT of VALUES, or a COPY FROM. */
   public static boolean insertsValues(Operator root) {
     return switch (root) {

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Frame;
+import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.SessionInputs;
@@ -21,6 +23,8 @@ import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.TableAccess;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 
@@ -100,21 +104,40 @@ final class FunctionHost extends RoutineHost {
     StatementSettings settings = caller.createStatementSettings();
     return (plan.hasIrreversibleEffects() ? rows.disableRetry() : Promise.done())
         .then(
-            _ -> {
-              if (!caller.allowsWrites) {
-                return rows.executeQuery(settings, body, tableIds);
-              }
-              NestedStatements nested = frame.getNestedStatements();
-              return isReadOnly(plan)
-                  ? nested.executeQuery(settings, body, tableIds)
-                  : nested.executeStatement(settings, body, tableIds);
-            });
+            _ ->
+                caller.allowsWrites
+                    ? frame
+                        .getNestedStatements()
+                        .executeStatement(
+                            settings, body, tableIds, listAffectedTableIds(plan, tableIds))
+                    : rows.executeQuery(settings, body, tableIds));
   }
 
-  private static boolean isReadOnly(Plan plan) {
-    return !plan.command().isWrite()
-        && !plan.hasIrreversibleEffects()
-        && (plan.routines() == null || plan.routines().access() != Routine.Access.EFFECTS);
+  /** See {@link NestedStatements#executeStatement}. */
+  private static Set<Integer> listAffectedTableIds(Plan plan, Set<Integer> tableIds) {
+    RoutineEffects called =
+        plan.routines() == null ? RoutineEffects.NONE : plan.routines().effects();
+    boolean hasOtherEffects =
+        called.access() == Routine.Access.EFFECTS
+            || plan.hasIrreversibleEffects()
+            || plan.lockingClauseCount() > 0;
+    if (!plan.command().isWrite()) {
+      return hasOtherEffects ? tableIds : Set.of();
+    }
+    TableAccess.Modification modification = Modifications.findModification(plan.root());
+    TableSchema insertTarget = Modifications.findInsertTarget(plan.root());
+    var affectedIds = new HashSet<Integer>();
+    if (modification != null) {
+      affectedIds.addAll(TableAccess.listAffectedTableIds(modification));
+    } else if (insertTarget != null) {
+      affectedIds.add(insertTarget.getId());
+    }
+    if (affectedIds.isEmpty()
+        || hasOtherEffects
+        || called.volatileAccess() != Routine.Access.NONE) {
+      affectedIds.addAll(tableIds);
+    }
+    return affectedIds;
   }
 
   private boolean needsOwnSnapshot(Plan plan) {

@@ -57,38 +57,25 @@ final class StatementNesting implements NestedStatements {
 
   @Override
   public <T> Promise<T> executeStatement(
-      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds) {
-    return bufferEarlyWrites(tableIds)
-        .then(_ -> runStatement(settings, body, tableIds, /* callerWrites= */ null));
-  }
-
-  @Override
-  public <T> Promise<T> executeQuery(
-      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds) {
-    // An attempt that is itself such a query writes nothing, and passes on its caller's writes.
-    CallerWrites callerWrites = attempt.getReads().findCallerWrites();
-    return runStatement(
-        settings,
-        body,
-        tableIds,
-        callerWrites != null ? callerWrites : attempt.getWrites().exposeUnbufferedWrites(tableIds));
-  }
-
-  private <T> Promise<T> runStatement(
       StatementSettings settings,
       StatementBody<T> body,
       Set<Integer> tableIds,
-      @Nullable CallerWrites callerWrites) {
-    return attempt
-        .getReads()
-        .validateReads()
+      Set<Integer> affectedTableIds) {
+    return bufferEarlyWrites(affectedTableIds)
+        .then(_ -> attempt.getReads().validateReads())
         .then(
             _ -> {
               beginChanges();
               return attempt
                   .getNestedRuns()
-                  .executeStatement(settings, body, tableIds, callerWrites);
+                  .executeStatement(settings, body, tableIds, findVisibleWrites(tableIds));
             });
+  }
+
+  /** An attempt that reads its caller's writes and has nested statements writes nothing itself. */
+  private @Nullable CallerWrites findVisibleWrites(Set<Integer> tableIds) {
+    CallerWrites inherited = attempt.getReads().findCallerWrites();
+    return inherited != null ? inherited : attempt.getWrites().exposeUnbufferedWrites(tableIds);
   }
 
   /** Precedes the end of the body. The attempt then buffers its remaining writes itself. */
