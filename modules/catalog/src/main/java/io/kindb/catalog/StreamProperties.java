@@ -1,5 +1,8 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What logical replication knows of a table. It survives a TRUNCATE and a rewrite, which give the
  * table a new id.
@@ -7,5 +10,17 @@ package io.kindb.catalog;
  * @param id the table's id when it first got these properties
  * @param truncationVersion the catalog version under which the table was last truncated while it
  *     was published, or 0
+ * @param truncationName the table's name at that time, or null before cluster version 6
  */
-public record StreamProperties(int id, boolean hasFullIdentity, long truncationVersion) {}
+public record StreamProperties(
+    int id,
+    boolean hasFullIdentity,
+    long truncationVersion,
+    @Since(6) @Nullable TableName truncationName) {
+  /** A table's name within its database. */
+  public record TableName(String schemaName, String name) {
+    public static TableName of(Table table) {
+      return new TableName(table.namespace().schemaName(), table.name());
+    }
+  }
+}

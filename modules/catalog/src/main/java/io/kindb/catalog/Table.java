@@ -158,7 +158,7 @@ public record Table(
   public StreamProperties streamProperties() {
     return customStreamProperties != null
         ? customStreamProperties
-        : new StreamProperties(id, false, 0);
+        : new StreamProperties(id, false, 0, null);
   }
 
   public Table withStreamProperties(StreamProperties properties) {

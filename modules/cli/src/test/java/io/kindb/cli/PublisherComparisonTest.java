@@ -8,6 +8,7 @@ import static io.kindb.cli.TestQueries.execute;
 import static io.kindb.cli.TestQueries.queryLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.testing.ExpectedFailure;
 import io.kindb.testing.PostgresServer;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,11 +20,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the same random transactions on KinDB and on a PostgreSQL publisher, and compares their
@@ -104,6 +107,57 @@ class PublisherComparisonTest {
                 .formatted(tableName);
         assertThat(queryLines(actual.subscriber, query))
             .as("table=%s publish=%s after %s", tableName, publish, history)
+            .isEqualTo(queryLines(expected.subscriber, query));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE staged; INSERT INTO staged VALUES (2, 2); ALTER TABLE events RENAME TO retired; ALTER TABLE staged RENAME TO events; ALTER TABLE retired RENAME TO staged",
+        "ALTER TABLE events RENAME TO retired; ALTER TABLE staged RENAME TO events; TRUNCATE events; ALTER TABLE events RENAME TO staged",
+        "TRUNCATE events; ALTER TABLE events RENAME TO retired; ALTER TABLE staged RENAME TO events; TRUNCATE events",
+        "INSERT INTO cards VALUES (2); ALTER TABLE cards ADD label text; UPDATE cards SET label = 'a'",
+        "INSERT INTO cards VALUES (2); ALTER TABLE cards ADD label text DEFAULT 'none'"
+      })
+  void subscribersAreEqualAfterAMigration(String sql) throws Exception {
+    compareSubscribers(sql);
+  }
+
+  @Test
+  @ExpectedFailure("a TRUNCATE precedes the earlier writes of another table that had its name")
+  void truncateFollowsTheWritesOfTheTableThatHadItsName() throws Exception {
+    compareSubscribers(
+        "INSERT INTO events VALUES (2, 2); ALTER TABLE events RENAME TO retired; ALTER TABLE staged RENAME TO events; TRUNCATE events");
+  }
+
+  private static void compareSubscribers(String sql) throws Exception {
+    String suffix = Integer.toHexString(sql.hashCode());
+    String publish = PUBLISH_LISTS.getFirst();
+    try (Pair expected = createPair("postgres" + suffix, POSTGRES.getHost(), publish, false);
+        Pair actual = createPair("kindb" + suffix, cluster.getAddress(0), publish, false)) {
+      for (Pair pair : List.of(expected, actual)) {
+        String createTable = "CREATE TABLE staged (id int PRIMARY KEY, points int)";
+        execute(pair.publisher, createTable + "; ALTER PUBLICATION outbox ADD TABLE staged");
+        execute(
+            pair.subscriber,
+            createTable
+                + "; ALTER TABLE cards ALTER label SET DEFAULT 'none', ALTER label SET NOT NULL");
+        execute(
+            pair.subscriber,
+            "ALTER SUBSCRIPTION %s REFRESH PUBLICATION WITH (copy_data = false)"
+                .formatted(pair.name));
+        execute(
+            pair.publisher,
+            "INSERT INTO staged VALUES (1); INSERT INTO events VALUES (1); INSERT INTO cards VALUES (1)");
+        execute(pair.publisher, "BEGIN; %s; COMMIT".formatted(sql));
+        awaitMarker(pair, 1);
+      }
+      for (String tableName : List.of("cards", "events", "staged")) {
+        String query = "TABLE %s ORDER BY id".formatted(tableName);
+        assertThat(queryLines(actual.subscriber, query))
+            .as("table=%s", tableName)
             .isEqualTo(queryLines(expected.subscriber, query));
       }
     }

@@ -7,6 +7,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.SlotReader;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slot sends what each statement has done, as it was published at that time. */
@@ -100,6 +102,63 @@ class StreamEventTest extends SlotTestBase {
     assertSeatsNeverRepeatAKey();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "varchar(3) | a | b",
+        "char(20) | a | b",
+        "bytea | a | b",
+        "numeric(8, 2) | 1 | 2",
+        "numeric(30, 20) | 1 | 2",
+        "real | 1 | 2",
+        "date | 2026-01-01 | 2026-01-02",
+        "timestamptz(0) | 2026-01-01 | 2026-01-02"
+      })
+  void exchangeFindsATemporaryValueOfTheColumnsType(String type, String first, String second) {
+    connection.query(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY, name %s NOT NULL UNIQUE);
+        INSERT INTO seats VALUES (1, '%s'), (2, '%s'); ALTER PUBLICATION feed ADD TABLE seats"""
+            .formatted(type, first, second));
+    connection.query("UPDATE seats SET name = (SELECT name FROM seats o WHERE o.id <> seats.id)");
+
+    assertThat(readAllChanges())
+        .map(change -> Arrays.deepToString(new Object[] {change.decodeNewRow().values()[1]}))
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void temporaryKeyPrefersAColumnWithoutAForeignKey() {
+    createSeats("UNIQUE (list_id, rank)");
+    connection.query("UPDATE seats SET list_id = 3 - list_id, rank = 3 - rank");
+
+    assertThat(readAllChanges())
+        .map(change -> change.decodeNewRow().values()[1])
+        .containsOnly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedFailure("the temporary key of an exchange of references has no parent")
+  void temporaryKeyOfAForeignKeyColumnHasAParent() {
+    createSeats("UNIQUE (list_id)");
+    connection.query("UPDATE seats SET list_id = 3 - list_id");
+
+    assertThat(readAllChanges())
+        .map(change -> change.decodeNewRow().values()[1])
+        .containsOnly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedFailure("an exchange is planned under the constraints at the end of its block")
+  void exchangeHasATemporaryKeyIfItsBlockDropsTheConstraint() {
+    connection.query(
+        "UPDATE lists SET position = 3 - position; ALTER TABLE lists DROP CONSTRAINT lists_position_key");
+
+    assertThat(readEvents()).hasSize(3);
+  }
+
   @Test
   void exchangeWithoutAnyTemporaryKeyIsRefused() {
     connection.query("ALTER TABLE lists ALTER position SET NOT NULL, ADD CHECK (position < 3)");
@@ -161,6 +220,7 @@ class StreamEventTest extends SlotTestBase {
       strings = {
         "DELETE FROM cards; ALTER PUBLICATION feed DROP TABLE cards; ALTER TABLE cards ALTER id TYPE bigint USING id + 1",
         "TRUNCATE cards; DROP TABLE cards",
+        "TRUNCATE cards; ALTER TABLE cards RENAME TO tickets; TRUNCATE tickets",
         "TRUNCATE cards; ALTER PUBLICATION feed DROP TABLE cards"
       })
   void blockThatWouldDiscardAPublishedChangeIsRefused(String sql) {
@@ -249,6 +309,14 @@ class StreamEventTest extends SlotTestBase {
     connection.query("CREATE PUBLICATION feed FOR TABLE cards");
 
     assertThatThrownBy(this::readEvents).hasMessageContaining("\"feed\" does not exist");
+  }
+
+  private void createSeats(String constraint) {
+    connection.query(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY, list_id int NOT NULL REFERENCES lists, rank int NOT NULL, %s);
+        INSERT INTO seats VALUES (1, 1, 1), (2, 2, 2); ALTER PUBLICATION feed ADD TABLE seats"""
+            .formatted(constraint));
   }
 
   private void assertSeatsNeverRepeatAKey() {

@@ -7,6 +7,7 @@ import io.kindb.catalog.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -66,6 +67,15 @@ final class StreamedChanges {
               .equals(successor == null ? List.of() : listTruncatingIds(view, successor))) {
         throw createError(
             "dropping the published table \"%s\", or changing its publications, in a transaction that has truncated it"
+                .formatted(table.name()));
+      }
+      if (isTruncated(table, baseTable)
+          && successor != null
+          && !Objects.equals(
+              table.streamProperties().truncationName(),
+              successor.streamProperties().truncationName())) {
+        throw createError(
+            "truncating the published table \"%s\" under two names in one transaction"
                 .formatted(table.name()));
       }
       // The commit would hold every row as an insert.

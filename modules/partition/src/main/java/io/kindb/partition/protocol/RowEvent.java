@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     then does not write
  * @param discardedTable the last definition of such a table, in its first event
  * @param target null unless the transaction has since renamed or discarded the table, or changed
- *     its publications
+ *     its publications or added columns
  */
 public record RowEvent(
     int step,
@@ -51,12 +51,21 @@ public record RowEvent(
     DELETE
   }
 
-  /** The table's name at the time of an event, and the publications that had its operation. */
-  public record Target(String schemaName, String tableName, List<Integer> publicationIds) {
+  /**
+   * The table's name at the time of an event, and the publications that had its operation.
+   *
+   * @param absentColumnIds the columns that were added later without a default. A subscriber would
+   *     take their NULL for a value that the statement has written
+   */
+  public record Target(
+      String schemaName,
+      String tableName,
+      List<Integer> publicationIds,
+      List<Integer> absentColumnIds) {
     private int computeSizeBytes() {
       return FIXED_BYTES
           + (schemaName + tableName).getBytes(StandardCharsets.UTF_8).length
-          + Long.BYTES * publicationIds.size();
+          + Long.BYTES * (publicationIds.size() + absentColumnIds.size());
     }
   }
 

@@ -62,6 +62,10 @@ final class CatalogDraft {
   }
 
   /** Restricts the draft to the features that {@code isActive} accepts. */
+  boolean isFeatureActive(ClusterFeature feature) {
+    return isFeatureActive.test(feature);
+  }
+
   void setFeatureCheck(Predicate<ClusterFeature> isActive) {
     isFeatureActive = isActive;
   }

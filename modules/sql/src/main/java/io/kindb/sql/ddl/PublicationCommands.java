@@ -9,6 +9,7 @@ import io.kindb.catalog.StreamProperties;
 import io.kindb.catalog.Table;
 import io.kindb.control.BlockRequiredException;
 import io.kindb.control.SchemaChange;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand.PublicationCommand;
 import io.kindb.sql.ast.QualifiedName;
 import java.util.LinkedHashSet;
@@ -57,7 +58,8 @@ record PublicationCommands(CatalogDraft draft) {
     if (old.hasFullIdentity() != isFull) {
       draft.putTable(
           table.withStreamProperties(
-              new StreamProperties(old.id(), isFull, old.truncationVersion())));
+              new StreamProperties(
+                  old.id(), isFull, old.truncationVersion(), old.truncationName())));
     }
   }
 
@@ -66,7 +68,13 @@ record PublicationCommands(CatalogDraft draft) {
       StreamProperties old = table.streamProperties();
       draft.putTable(
           table.withStreamProperties(
-              new StreamProperties(old.id(), old.hasFullIdentity(), draft.getBase().version())));
+              new StreamProperties(
+                  old.id(),
+                  old.hasFullIdentity(),
+                  draft.getBase().version(),
+                  draft.isFeatureActive(ClusterFeature.ROW_EVENTS)
+                      ? StreamProperties.TableName.of(table)
+                      : null)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.kindb.sql.pgoutput;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.StreamProperties.TableName;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction;
@@ -14,6 +15,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,13 +87,30 @@ public final class PgOutputEncoder {
             + Math.floorMod(source.commitLsn(), Integer.MAX_VALUE - FIRST_TRANSACTION_ID));
     sendMessage();
     if (!transaction.truncatedTables().isEmpty()) {
-      transaction.truncatedTables().forEach(table -> describeTable(table, /* target= */ null));
-      beginMessage('T', ++lsn);
-      writer.writeInt(transaction.truncatedTables().size());
-      writer.writeByte(0);
-      transaction.truncatedTables().forEach(table -> writer.writeInt(table.getTable().getOid()));
-      sendMessage();
+      writeTruncate(transaction.truncatedTables());
     }
+  }
+
+  /** Tables that were truncated under the same name are one table in a subscriber. */
+  private void writeTruncate(List<TableSchema> tables) {
+    var oidsByName = new LinkedHashMap<TableName, Integer>();
+    for (TableSchema tableSchema : tables) {
+      Table table = tableSchema.getTable();
+      TableName name =
+          Objects.requireNonNullElse(
+              table.streamProperties().truncationName(), TableName.of(table));
+      describeTable(
+          tableSchema,
+          name.equals(TableName.of(table))
+              ? null
+              : new RowEvent.Target(name.schemaName(), name.name(), List.of(), List.of()));
+      oidsByName.put(name, table.getOid());
+    }
+    beginMessage('T', ++lsn);
+    writer.writeInt(oidsByName.size());
+    writer.writeByte(0);
+    oidsByName.values().forEach(writer::writeInt);
+    sendMessage();
   }
 
   public void writeChange(DecodedTransaction.Change change) {
@@ -158,6 +177,8 @@ public final class PgOutputEncoder {
               hasFullIdentity,
               table.columns().stream()
                   .filter(Column::isTransferred)
+                  .filter(
+                      column -> target == null || !target.absentColumnIds().contains(column.id()))
                   .map(
                       column ->
                           new Field(

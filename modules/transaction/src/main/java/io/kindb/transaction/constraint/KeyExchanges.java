@@ -12,19 +12,16 @@ import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.StatementChange;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.IntFunction;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,9 +126,14 @@ public final class KeyExchanges {
     TableSchema table = getTable(change);
     Row oldRow = requireNonNull(change.getOldRow());
     IndexSchema index = release.index;
+    // A random value would violate a foreign key, so its columns come last.
     List<Column> columns =
         (index == null ? table.getTable().primaryKeyColumnIds() : index.getIndex().columnIds())
-            .stream().map(table.getTable().columns()::get).filter(Column::isTransferred).toList();
+            .stream()
+                .map(table.getTable().columns()::get)
+                .filter(Column::isTransferred)
+                .sorted(Comparator.comparing(column -> isForeignKeyColumn(table, column)))
+                .toList();
     @Nullable Object[] newValues = requireNonNull(change.getNewRow()).values();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       for (Column column : columns) {
@@ -139,7 +141,8 @@ public final class KeyExchanges {
           continue;
         }
         @Nullable Object[] values = (earlier == null ? oldRow : earlier.row()).values().clone();
-        values[column.id()] = attempt == 0 ? null : generateValue(column);
+        values[column.id()] =
+            attempt == 0 ? null : TemporaryValues.generateValue(column.type(), scope.random());
         RowWrite.Put put = tryCreatePut(table, oldRow, values, column);
         byte[] key = put == null ? null : findKey(index, put.row());
         // Under NULLS NOT DISTINCT, another row may have the key with a NULL.
@@ -174,23 +177,9 @@ public final class KeyExchanges {
     }
   }
 
-  /** Returns a value that hardly any row has, or null if the type has none. */
-  private @Nullable Object generateValue(Column column) {
-    RandomGenerator random = scope.random();
-    return switch (column.type().dataType()) {
-      case SMALLINT -> generateInteger(Short.MAX_VALUE);
-      case INTEGER -> generateInteger(Integer.MAX_VALUE);
-      case BIGINT -> generateInteger(Long.MAX_VALUE);
-      case NUMERIC -> BigDecimal.valueOf(generateInteger(Integer.MAX_VALUE));
-      case DOUBLE -> (double) generateInteger(Integer.MAX_VALUE);
-      case TEXT, VARCHAR -> HexFormat.of().toHexDigits(random.nextLong());
-      case UUID -> new UUID(random.nextLong(), random.nextLong());
-      default -> null;
-    };
-  }
-
-  private long generateInteger(long maxValue) {
-    return scope.random().nextLong(maxValue - maxValue / 8, maxValue);
+  private static boolean isForeignKeyColumn(TableSchema table, Column column) {
+    return table.getParentEdges().stream()
+        .anyMatch(edge -> edge.getForeignKey().childColumnIds().contains(column.id()));
   }
 
   private static byte @Nullable [] findKey(@Nullable IndexSchema index, Row row) {

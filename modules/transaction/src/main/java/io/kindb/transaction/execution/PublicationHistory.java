@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.Publication;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.Table;
@@ -14,29 +15,39 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names and publications that tables had when a block wrote them, if its DDL has changed those
- * since. A stream sends each write as it was published then.
+ * The names, columns and publications that tables had when a block wrote them, if its DDL has
+ * changed those since. A stream sends each write as it was published then.
  */
 final class PublicationHistory {
-  /** A table's name, and the publications that include it. */
-  record Description(String schemaName, String tableName, List<Publication> publications) {
+  /** A table's name, its number of columns, and the publications that include it. */
+  record Description(
+      String schemaName, String tableName, int columnCount, List<Publication> publications) {
     static Description of(Schema schema, Table table) {
       return new Description(
           table.namespace().schemaName(),
           table.name(),
+          table.columns().size(),
           schema.listPublications().stream()
               .filter(publication -> publication.includesTable(table))
               .toList());
     }
 
-    RowEvent.Target createTarget(Publication.Operation operation) {
+    /** A delete has all columns of {@code lastTable}, since one with a target is never delayed. */
+    RowEvent.Target createTarget(Publication.Operation operation, Table lastTable) {
       return new RowEvent.Target(
           schemaName,
           tableName,
           publications.stream()
               .filter(publication -> publication.operations().contains(operation))
               .map(Publication::id)
-              .toList());
+              .toList(),
+          operation == Publication.Operation.DELETE
+              ? List.of()
+              : lastTable.columns().stream()
+                  .skip(columnCount)
+                  .filter(column -> column.missingValue() == null)
+                  .map(Column::id)
+                  .toList());
     }
   }
 

@@ -163,9 +163,9 @@ final class RowEventWriter {
           case UPDATE -> Publication.Operation.UPDATE;
           case DELETE -> Publication.Operation.DELETE;
         };
-    RowEvent.Target target = earlier.createTarget(operation);
+    RowEvent.Target target = earlier.createTarget(operation, table);
     return !isDiscarded(change)
-            && target.equals(Description.of(schema, table).createTarget(operation))
+            && target.equals(Description.of(schema, table).createTarget(operation, table))
         ? null
         : target;
   }
