@@ -54,6 +54,10 @@ class StoredTextTest {
           createParameter("text DEFAULT 'marker'::regclass::text"),
           createColumn("state DEFAULT 'done'"),
           createColumn("int DEFAULT get_limit()"),
+          new Kind(
+              "CREATE FUNCTION get_task() RETURNS tasks LANGUAGE sql AS 'SELECT * FROM tasks WHERE id = 1';"
+                  + "CREATE TABLE probes (id int, value text DEFAULT (get_task()).state)",
+              INSERT),
           createColumn("text DEFAULT format_state('done', '2020-01-01 02:00')"),
           createColumn("text DEFAULT 'marker'::regclass::text"),
           new Kind(

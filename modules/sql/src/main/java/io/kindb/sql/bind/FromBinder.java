@@ -305,16 +305,10 @@ final class FromBinder {
             full || join.type() == FromItem.Join.Type.LEFT);
     var using = new UsingClause(join, left.scope, right.scope);
     Scope scope = using.getScope();
-    int effectCount = context.getEffectCount();
     List<BoundExpression> conditions =
         join.condition() == null
             ? using.getConditions()
             : new ClauseBinder(scope, "JOIN conditions").bindConjuncts(join.condition());
-    // FullJoin evaluates the condition twice for each pair of rows.
-    if (full && context.getEffectCount() > effectCount) {
-      throw SqlException.createUnsupported(
-          "a volatile function or a row lock in the condition of a FULL JOIN");
-    }
     JoinTree.Joined tree =
         join.type() == FromItem.Join.Type.RIGHT
             ? new JoinTree.Joined(FromItem.Join.Type.LEFT, right.tree, left.tree, conditions)

@@ -274,8 +274,9 @@ public final class DdlExecutor {
     if (command instanceof AlterTable || command instanceof Drop) {
       SequenceReferences.lockDetachedTables(draft);
     }
-    views.adaptViews();
+    // A view binds the functions that it calls, so they must have followed their tables.
     RoutineDependents.adaptDependents(draft, command);
+    views.adaptViews();
     new GrantCommands(draft).adaptGrants();
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     ActionTargetRules.checkChange(draft.getBase(), draft.getClusterCatalog());

@@ -17,6 +17,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -100,8 +101,37 @@ final class RoutineDependents {
         || (oldTable != null && table == null)) {
       reportDependent("function " + RoutineTypes.formatSignature(routine, base));
       draft.removeObject(routine.id());
-    } else if (table != null) {
+    } else if (oldTable != null && table != null) {
       draft.putObject(routine.withNames(routine.name(), table.name()));
+      checkSelectedFields(routine, oldTable, table);
+    }
+  }
+
+  /** A default such as {@code (routine()).name} names a column of the function's table. */
+  private void checkSelectedFields(Routine routine, Table oldTable, Table table) {
+    Set<String> lostNames =
+        oldTable.columns().stream()
+            .filter(Column::isVisible)
+            .filter(
+                old -> {
+                  Column column = table.columns().get(old.id());
+                  return !column.isVisible() || !column.name().equals(old.name());
+                })
+            .map(Column::name)
+            .collect(Collectors.toSet());
+    if (lostNames.isEmpty()) {
+      return;
+    }
+    for (StoredText stored : StoredText.listTexts(draft)) {
+      if (stored.containsNode(node -> RoutineResolver.isStoredCall(node, routine))
+          && stored.containsNode(
+              node ->
+                  node instanceof Expression.FieldSelection selection
+                      && lostNames.contains(selection.field()))) {
+        throw SqlException.createUnsupported(
+            "renaming or dropping a column that the %s selects from the result of %s"
+                .formatted(stored.description(), routine.name()));
+      }
     }
   }
 

@@ -263,7 +263,6 @@ final class JoinPlanner {
     return new PartialPlan(
         new FullJoin(
             left.operator(),
-            join.left().range(),
             keys.createInput(right.operator()),
             BoundAnd.combine(keys.getOtherConditions())),
         join.getColumns(),
