@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unusual sequences of a session's messages give PostgreSQL's results. */
@@ -102,18 +103,31 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
     assertThat(client.rows).containsExactly(List.of("0"));
   }
 
-  @Test
-  @ExpectedFailure("the reference of a row with a new primary key counts as new")
-  void primaryKeyUpdateDoesNotLockTheParent() {
+  @ParameterizedTest
+  @CsvSource({
+    "READ COMMITTED, projects",
+    "READ COMMITTED, projects ON DELETE CASCADE ON UPDATE CASCADE",
+    "READ COMMITTED, projects (code) ON DELETE SET NULL",
+    "REPEATABLE READ, projects",
+    "REPEATABLE READ, projects (code) ON DELETE CASCADE"
+  })
+  void primaryKeyUpdateDoesNotLockTheParent(String isolationLevel, String reference) {
     client.executeQuery(
         """
-        CREATE TABLE projects (id int PRIMARY KEY);
-        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects);
-        INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1, 1)""");
+        CREATE TABLE projects (id int PRIMARY KEY, code int UNIQUE);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES %s);
+        INSERT INTO projects VALUES (1, 1), (2, 2); INSERT INTO tasks VALUES (1, 1), (2, 1)"""
+            .formatted(reference));
 
-    client.executeQuery("BEGIN; UPDATE tasks SET id = 2");
+    client.executeQuery(
+        "BEGIN ISOLATION LEVEL %s; UPDATE tasks SET id = id + 10, project_id = id"
+            .formatted(isolationLevel));
 
-    assertThat(other.executeQuery("SELECT id FROM projects FOR UPDATE SKIP LOCKED")).hasSize(1);
+    assertThat(other.executeQuery("BEGIN; SELECT id FROM projects FOR UPDATE SKIP LOCKED"))
+        .containsExactly(List.of("1"));
+    client.executeQuery("COMMIT");
+    assertThat(client.executeQuery("UPDATE tasks SET id = 21 WHERE id = 11 RETURNING id"))
+        .containsExactly(List.of("21"));
   }
 
   @Test

@@ -139,17 +139,29 @@ final class ReferenceCheck {
         (edge.isBlockingForWriters() || (checksSubtree && edge.isCascadeForWriters()))
             && (request.isCommit()
                 || edge.getParent().getParentEdges().stream().anyMatch(Edge::isCascadeForWriters));
+    boolean isKept = isKeptReference(scope, edge, delta.change(), parentKey);
 
     if ((request.isOptimistic() || (!request.isCommit() && scope.locks().isKnownLive(parentKey)))
         && !walk
         && edge.getForeignKey().referencesPrimaryKey()
         && scope.buffer().findChange(parentKey) == null) {
-      plan.requireLive(parentKey, RowLockMode.KEY_SHARE);
+      plan.requireLive(parentKey, isKept ? RowLockMode.ANCESTOR : RowLockMode.KEY_SHARE);
     } else {
       Node parent = getGraph().addKey(edge, parentKey, walk);
-      parent.referenced = true;
+      parent.referenced |= !isKept;
       references.add(new Reference(delta.change(), edge, parent));
     }
+  }
+
+  /**
+   * Returns whether the row had {@code parentKey} before it got a new primary key. As in
+   * PostgreSQL, that takes no key-share lock: a change of the parent's key waits for the old row.
+   */
+  static boolean isKeptReference(WriteScope scope, Edge edge, RowChange child, byte[] parentKey) {
+    byte[] originKey = child.originKey();
+    Row stored =
+        originKey == null ? null : requireNonNull(scope.buffer().findChange(originKey)).base();
+    return stored != null && Arrays.equals(Edges.computeParentKey(edge, stored), parentKey);
   }
 
   /** Returns whether a row that the transaction inserted got its reference only later. */

@@ -100,11 +100,8 @@ final class SnapshotParentCheck {
   }
 
   private static boolean isKeptReference(WriteScope scope, Reference reference) {
-    byte[] originKey = reference.child.originKey();
-    Row stored =
-        originKey == null ? null : requireNonNull(scope.buffer().findChange(originKey)).base();
-    return stored != null
-        && Arrays.equals(Edges.computeParentKey(reference.edge, stored), reference.parent.key);
+    return ReferenceCheck.isKeptReference(
+        scope, reference.edge, reference.child, reference.parent.key);
   }
 
   /** The newest parents are read under their locks, so the result holds until the commit. */
@@ -121,7 +118,12 @@ final class SnapshotParentCheck {
       newestParents.add(newestGraph.addKey(reference.edge, reference.parent.key, false));
       byte[] rowKey = requireNonNull(reference.parent.getRow()).key();
       if (targetIndexesByKey.putIfAbsent(rowKey, targets.size()) == null) {
-        targets.add(new LockTarget(rowKey, RowLockMode.KEY_SHARE));
+        targets.add(new LockTarget(rowKey, RowLockMode.ANCESTOR));
+      }
+      if (!isKeptReference(scope, reference)) {
+        targets.set(
+            requireNonNull(targetIndexesByKey.get(rowKey)),
+            new LockTarget(rowKey, RowLockMode.KEY_SHARE));
       }
     }
     return scope

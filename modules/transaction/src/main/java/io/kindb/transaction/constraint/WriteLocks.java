@@ -126,6 +126,7 @@ final class WriteLocks {
               ? Edges.computeParentKey(edge, row)
               : null;
       if (parentKey != null
+          && !ReferenceCheck.isKeptReference(scope, edge, delta.change(), parentKey)
           && scope.buffer().findChange(parentKey) == null
           && !scope.locks().isHeldByBlock(parentKey, RowLockMode.KEY_SHARE)
           && parentKeys.add(parentKey)) {
