@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A test found it. The node exited with an OutOfMemoryError in `DumpTest`, in each of four runs. It had passed on an earlier commit, and what took the margin was not traced.
+A test found it. The node exited with an OutOfMemoryError in `DumpTest`, in each of four runs. It had passed on an earlier commit, with almost no margin: with `-Xlog:gc`, release 0.4.0 also fills 204 MB of its 206 MB heap in that test. Both have 139 MB live before the buffer's last doubling.
 
 ## Cause
 
