@@ -1,0 +1,78 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cascades whose outcome, or whose effect on a reader, differs from PostgreSQL's. */
+class CascadeLimitTest extends TwoSessionTestBase {
+  @BeforeEach
+  void createWorkspace() {
+    client.executeQuery(
+        "CREATE TABLE workspaces (id int PRIMARY KEY); INSERT INTO workspaces VALUES (1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"workspace_id, id", "id"})
+  @ExpectedFailure("a range is removed without its old rows, and a young snapshot is not pinned")
+  void youngSnapshotOutlastsALargeCascade(String primaryKey) {
+    createItems(primaryKey, 12_000);
+    other.executeQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM workspaces");
+    client.executeQuery("DELETE FROM workspaces WHERE id = 1");
+    simulation.runFor(1_000);
+
+    assertThatCode(
+            () ->
+                assertThat(other.executeQuery("SELECT count(*) FROM items WHERE workspace_id = 1"))
+                    .containsExactly(List.of("12000")))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("the cascade is expanded into the transaction, whose size is limited")
+  void largeCascadeSucceedsUnderRepeatableRead() {
+    createItems("id", 150_000);
+
+    assertThatCode(
+            () ->
+                client.executeQuery(
+                    "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM workspaces; COMMIT"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("a validated CHECK is assumed to hold for the columns that stay unchanged")
+  void setNullEvaluatesACheckThatDependsOnASetting() {
+    client.executeQuery(
+        """
+        SET app.max_size = '9';
+        CREATE TABLE files (
+          id int PRIMARY KEY,
+          workspace_id int REFERENCES workspaces ON DELETE SET NULL,
+          size int CHECK (size <= current_setting('app.max_size')::int));
+        INSERT INTO files VALUES (1, 1, 5);
+        SET app.max_size = '1'""");
+
+    assertFails(SqlState.CHECK_VIOLATION, () -> client.executeQuery("DELETE FROM workspaces"));
+  }
+
+  private void createItems(String primaryKey, int rowCount) {
+    client.executeQuery(
+        """
+        CREATE TABLE items (
+          workspace_id int NOT NULL REFERENCES workspaces ON DELETE CASCADE, id int, PRIMARY KEY (%s))"""
+            .formatted(primaryKey));
+    for (int offset = 0; offset < rowCount; offset += 6_000) {
+      client.executeQuery(
+          "INSERT INTO items SELECT 1, %d + generate_series(1, 6000)".formatted(offset));
+    }
+  }
+}
