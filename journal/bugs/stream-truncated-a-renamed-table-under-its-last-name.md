@@ -10,8 +10,8 @@ An independent model tester found it. A block truncated and loaded a staging tab
 
 ## Fix
 
-`StreamProperties` keep the table's name at its last TRUNCATE, from cluster version 6. A block that truncates one table under two names gets 0A000. Truncations still precede all writes, also the earlier ones of another table that had the name.
+`StreamProperties` keep the table's name at its last TRUNCATE, from cluster version 6. A block that truncates one table under two names gets 0A000. So does one that truncates a table under the name that a written table had before the block, since truncations precede all writes.
 
 ## Test
 
-`PublisherComparisonTest.subscribersAreEqualAfterAMigration`, and `truncateFollowsTheWritesOfTheTableThatHadItsName` as an expected failure.
+`PublisherComparisonTest.subscribersAreEqualAfterAMigration`, and `StreamEventTest.blockThatWouldDiscardAPublishedChangeIsRefused`.

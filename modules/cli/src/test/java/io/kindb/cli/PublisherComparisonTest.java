@@ -8,7 +8,6 @@ import static io.kindb.cli.TestQueries.execute;
 import static io.kindb.cli.TestQueries.queryLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.testing.ExpectedFailure;
 import io.kindb.testing.PostgresServer;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -20,7 +19,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,17 +120,6 @@ class PublisherComparisonTest {
         "INSERT INTO cards VALUES (2); ALTER TABLE cards ADD label text DEFAULT 'none'"
       })
   void subscribersAreEqualAfterAMigration(String sql) throws Exception {
-    compareSubscribers(sql);
-  }
-
-  @Test
-  @ExpectedFailure("a TRUNCATE precedes the earlier writes of another table that had its name")
-  void truncateFollowsTheWritesOfTheTableThatHadItsName() throws Exception {
-    compareSubscribers(
-        "INSERT INTO events VALUES (2, 2); ALTER TABLE events RENAME TO retired; ALTER TABLE staged RENAME TO events; TRUNCATE events");
-  }
-
-  private static void compareSubscribers(String sql) throws Exception {
     String suffix = Integer.toHexString(sql.hashCode());
     String publish = PUBLISH_LISTS.getFirst();
     try (Pair expected = createPair("postgres" + suffix, POSTGRES.getHost(), publish, false);

@@ -220,6 +220,9 @@ class StreamEventTest extends SlotTestBase {
       strings = {
         "DELETE FROM cards; ALTER PUBLICATION feed DROP TABLE cards; ALTER TABLE cards ALTER id TYPE bigint USING id + 1",
         "TRUNCATE cards; DROP TABLE cards",
+        "INSERT INTO lists VALUES (5); ALTER TABLE lists RENAME TO old; ALTER TABLE cards RENAME TO lists; TRUNCATE lists",
+        "TRUNCATE cards; INSERT INTO cards VALUES (4); ALTER TABLE cards RENAME TO old; CREATE TABLE cards (id int); ALTER PUBLICATION feed ADD TABLE cards; TRUNCATE cards",
+        "INSERT INTO cards VALUES (4); DROP TABLE cards; CREATE TABLE cards (id int); ALTER PUBLICATION feed ADD TABLE cards; TRUNCATE cards",
         "TRUNCATE cards; ALTER TABLE cards RENAME TO tickets; TRUNCATE tickets",
         "TRUNCATE cards; ALTER PUBLICATION feed DROP TABLE cards"
       })

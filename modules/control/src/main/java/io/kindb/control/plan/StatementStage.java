@@ -152,9 +152,10 @@ public final class StatementStage {
     writtenTableIds.addAll(bufferedTableIds);
     var works = new ArrayList<>(change.works());
     works.forEach(this::classifyCopy);
-    new StreamedChanges(previous, change.view())
-        .checkStatement(
+    var streamedChanges = new StreamedChanges(previous, change.view());
+    streamedChanges.checkStatement(
             copyIdsBySourceId.keySet().stream().filter(bufferedTableIds::contains).toList());
+    streamedChanges.checkTruncation(schemaChange.truncatedTableIds(), bufferedTableIds);
     shareAdditions(renamer);
     delta.foreignKeys().stream()
         .filter(this::needsValidation)
