@@ -81,22 +81,22 @@ class StreamEventTest extends SlotTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"BEFORE", "AFTER"})
-  void statementWithATriggerNeverRepeatsAKey(String timing) {
+  @CsvSource({"BEFORE, false", "BEFORE, true", "AFTER, false", "AFTER, true"})
+  void statementWithATriggerNeverRepeatsAKey(String timing, boolean writesSeats) {
     connection.query(
         """
         CREATE TABLE seats (id int PRIMARY KEY, name text UNIQUE, rank int UNIQUE);
         CREATE TABLE counts (total bigint); ALTER PUBLICATION feed ADD TABLE seats;
         CREATE FUNCTION count_seats() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN INSERT INTO counts SELECT count(*) FROM seats; RETURN NEW; END';
+          AS 'BEGIN INSERT INTO counts SELECT count(*) FROM seats; %s RETURN NEW; END';
         CREATE TRIGGER counter %s UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION count_seats()"""
-            .formatted(timing));
+            .formatted(writesSeats ? "DELETE FROM seats WHERE id < 0;" : "", timing));
     connection.query("INSERT INTO seats SELECT i, i, i FROM generate_series(0, 11) i");
     for (String assignment : List.of("rank = rank + 1", "name = 11 - id", "id = id + 1")) {
       SqlException error = connection.awaitResult("UPDATE seats SET " + assignment).error();
-      // The trigger's query ends the write of each row, so its keys are checked at once.
+      // The trigger's DELETE ends the write of each row, so its keys are checked at once.
       assertThat(error == null ? null : error.getSqlState())
-          .isEqualTo(timing.equals("BEFORE") ? SqlState.UNIQUE_VIOLATION : null);
+          .isEqualTo(timing.equals("BEFORE") && writesSeats ? SqlState.UNIQUE_VIOLATION : null);
     }
 
     assertSeatsNeverRepeatAKey();

@@ -154,7 +154,7 @@ public final class StatementStage {
     works.forEach(this::classifyCopy);
     var streamedChanges = new StreamedChanges(previous, change.view());
     streamedChanges.checkStatement(
-            copyIdsBySourceId.keySet().stream().filter(bufferedTableIds::contains).toList());
+        copyIdsBySourceId.keySet().stream().filter(bufferedTableIds::contains).toList());
     streamedChanges.checkTruncation(schemaChange.truncatedTableIds(), bufferedTableIds);
     shareAdditions(renamer);
     delta.foreignKeys().stream()

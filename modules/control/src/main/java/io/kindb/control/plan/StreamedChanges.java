@@ -116,7 +116,8 @@ final class StreamedChanges {
     return writtenTableIds.contains(baseTable.id())
         || previousView.tables().stream()
             .anyMatch(
-                table -> table.getOid() == baseTable.getOid() && writtenTableIds.contains(table.id()));
+                table ->
+                    table.getOid() == baseTable.getOid() && writtenTableIds.contains(table.id()));
   }
 
   private static Map<Integer, List<Publication.Operation>> mapOperationsById(
