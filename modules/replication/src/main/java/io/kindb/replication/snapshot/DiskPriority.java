@@ -40,13 +40,10 @@ public enum DiskPriority {
   }
 
   /**
-   * Returns the space that must remain on the file system while both copies of a snapshot exist.
+   * Returns the space that must remain on the file system while both copies of a snapshot exist. It
+   * holds at least the WAL up to the checkpoint that deletes the staged copy.
    */
   long computeMinFreeBytes(long baseReserveBytes) {
-    return switch (this) {
-      case NEW_REPLICA -> baseReserveBytes;
-      case CATCH_UP -> baseReserveBytes / 4;
-      case REQUIRED -> baseReserveBytes / 8;
-    };
+    return this == NEW_REPLICA ? baseReserveBytes : baseReserveBytes / 2;
   }
 }

@@ -134,7 +134,7 @@ public final class DiskReservations {
 
   public synchronized boolean tryReserveEntries(long byteCount, DiskPriority priority) {
     entryBytes += byteCount;
-    if (hasSpace(priority, /* replacedBytes= */ 0)) {
+    if (hasSpace(priority, /* replacedBytes= */ 0, /* minFreeBytes= */ usage.baseReserveBytes() / 8)) {
       return true;
     }
     entryBytes -= byteCount;
@@ -175,7 +175,7 @@ public final class DiskReservations {
     }
     var reservation = new Reservation(request, isTrial ? 0 : request.estimatedBytes, tick);
     reservationsByFileId.put(fileId, reservation);
-    if (!hasSpace(request.priority, request.replacedBytes)) {
+    if (!hasSpaceForSnapshot(request)) {
       reservationsByFileId.remove(fileId);
       return false;
     }
@@ -189,7 +189,7 @@ public final class DiskReservations {
     Request request = reservation.request;
     long stagedBytes = reservation.stagedBytes + byteCount;
     reservation.reservedBytes = Math.max(reservation.reservedBytes, stagedBytes);
-    if (hasSpace(request.priority, request.replacedBytes)) {
+    if (hasSpaceForSnapshot(request)) {
       reservation.stagedBytes = stagedBytes;
       return true;
     }
@@ -203,8 +203,13 @@ public final class DiskReservations {
     return false;
   }
 
+  private boolean hasSpaceForSnapshot(Request request) {
+    long minFreeBytes = request.priority.computeMinFreeBytes(usage.baseReserveBytes());
+    return hasSpace(request.priority, request.replacedBytes, minFreeBytes);
+  }
+
   /** Returns whether everything that is reserved fits, once {@code replacedBytes} are compacted. */
-  private boolean hasSpace(DiskPriority priority, long replacedBytes) {
+  private boolean hasSpace(DiskPriority priority, long replacedBytes, long minFreeBytes) {
     long growthBytes = entryBytes - replacedBytes;
     for (Reservation reservation : reservationsByFileId.values()) {
       growthBytes += reservation.getUnmeasuredDataBytes();
@@ -212,8 +217,7 @@ public final class DiskReservations {
     if (!priority.allowsGrowth(usage, state, overdraftBytes, growthBytes)) {
       return false;
     }
-    long missingBytes =
-        priority.computeMinFreeBytes(usage.baseReserveBytes()) - computeUnreservedBytes();
+    long missingBytes = minFreeBytes - computeUnreservedBytes();
     isWalSpaceNeeded |= missingBytes > 0 && reclaimableWalBytes > 0;
     return missingBytes <= 0;
   }

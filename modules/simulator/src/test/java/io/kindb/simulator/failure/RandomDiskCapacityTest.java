@@ -1,5 +1,6 @@
 package io.kindb.simulator.failure;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.kindb.simulator.failure.FiniteDiskCluster.ROWS_PER_INSERT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,9 @@ class RandomDiskCapacityTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("kindb.seedCount", 8));
   }
 
+  /** In the additional seed, a snapshot that a majority needs only just fits. */
   @ParameterizedTest
+  @ValueSource(longs = 2899)
   @MethodSource("listSeeds")
   void noDiskOverflowsAndWritesResume(long seed) {
     random = new SplittableRandom(seed);
