@@ -134,7 +134,8 @@ public final class DiskReservations {
 
   public synchronized boolean tryReserveEntries(long byteCount, DiskPriority priority) {
     entryBytes += byteCount;
-    if (hasSpace(priority, /* replacedBytes= */ 0, /* minFreeBytes= */ usage.baseReserveBytes() / 8)) {
+    if (hasSpace(
+        priority, /* replacedBytes= */ 0, /* minFreeBytes= */ usage.baseReserveBytes() / 8)) {
       return true;
     }
     entryBytes -= byteCount;

@@ -1,6 +1,5 @@
 package io.kindb.simulator.failure;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kindb.simulator.failure.FiniteDiskCluster.ROWS_PER_INSERT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Loads skewed tenants onto finite, unequal disks while nodes are absent, die, join and leave. No
