@@ -7,10 +7,10 @@ On a self-referencing table, such a DELETE missed rows or gave 23503 or 27000. A
 
 **Cause.** A nested statement could see its caller's writes only in the buffer, and buffering runs their actions and checks.
 
-**Fix.** One that only reads those tables gets them from `CallerWrites`, a layer above the buffer. Appending them to the buffer and truncating it afterwards was rejected: it is quadratic, and could undo an expansion that an open cursor needs.
+**Fix.** One that neither writes, locks nor newly references those tables gets them from `CallerWrites`, a layer above the buffer. Appending them to the buffer and truncating it afterwards was rejected: it is quadratic, and could undo an expansion that an open cursor needs.
 
 **Cost.** One map entry for each write of the caller, and for each of its entries in a searched index. No account counts them. The round trips of the early checks are gone.
 
-**Open.** A nested statement that writes or locks those tables still makes the earlier rows act first: `TriggerTest.deleteIgnoresItsCascadesBesideAFunctionThatWritesTheChildren`.
+**Open.** A nested statement that may do so still makes the earlier rows act first: `TriggerTest.deleteIgnoresItsCascadesBesideAFunctionThatWritesItsTable`.
 
 **Test.** `compatible/routines/caller_writes.test`, `TriggerTest.childPrecedesItsParentBesideATriggerThatReadsTheirTable`.

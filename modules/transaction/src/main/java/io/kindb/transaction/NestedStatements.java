@@ -66,7 +66,7 @@ public interface NestedStatements {
 
   /**
    * No rollback may undo the attempt's writes. So they are applied first if they concern {@code
-   * tableIds}, which the statements until the savepoint's release may access.
+   * tableIds}, which the statements until the savepoint's release may access or check.
    */
   Promise<Savepoint> createSavepoint(Set<Integer> tableIds);
 }

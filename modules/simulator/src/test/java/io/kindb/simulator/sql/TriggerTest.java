@@ -268,17 +268,17 @@ class TriggerTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("a nested write of a child table runs the earlier rows' referential actions")
-  void deleteIgnoresItsCascadesBesideAFunctionThatWritesTheChildren() {
+  @ExpectedFailure("a nested write of the table runs the earlier rows' referential actions")
+  void deleteIgnoresItsCascadesBesideAFunctionThatWritesItsTable() {
     client.query(
         """
-    CREATE TABLE members (id int PRIMARY KEY);
+    CREATE TABLE members (id int PRIMARY KEY, visit_count int);
     CREATE TABLE follows (source_id int PRIMARY KEY REFERENCES members ON DELETE CASCADE, target_id int);
-    CREATE FUNCTION touch_followers(member_id int) RETURNS bool LANGUAGE plpgsql AS
-      'BEGIN UPDATE follows SET target_id = member_id WHERE target_id = member_id; RETURN found; END'""");
+    CREATE FUNCTION has_follower(member_id int) RETURNS bool LANGUAGE sql AS
+      'UPDATE members SET visit_count = 1 WHERE id = 0; SELECT EXISTS (SELECT FROM follows WHERE target_id = member_id)'""");
     client.query("INSERT INTO members VALUES (1), (2); INSERT INTO follows VALUES (1, 2), (2, 1)");
 
-    client.query("DELETE FROM members WHERE touch_followers(id)");
+    client.query("DELETE FROM members WHERE has_follower(id)");
 
     assertThat(countRows("members")).isZero();
   }

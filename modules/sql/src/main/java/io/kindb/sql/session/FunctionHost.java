@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Frame;
-import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.SessionInputs;
@@ -23,8 +21,6 @@ import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
-import io.kindb.transaction.TableAccess;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 
@@ -100,6 +96,7 @@ final class FunctionHost extends RoutineHost {
     if (plan.routines() != null) {
       tableIds.addAll(plan.routines().effects().listTableIds(rows.getSchema()));
     }
+    Set<Integer> affectedTableIds = AffectedTables.listTableIds(plan, tableIds, rows.getSchema());
     StatementBody<Result> body = createBody(statement, variables, request);
     StatementSettings settings = caller.createStatementSettings();
     return (plan.hasIrreversibleEffects() ? rows.disableRetry() : Promise.done())
@@ -109,35 +106,8 @@ final class FunctionHost extends RoutineHost {
                     ? frame
                         .getNestedStatements()
                         .executeStatement(
-                            settings, body, tableIds, listAffectedTableIds(plan, tableIds))
+                            settings, body, tableIds, affectedTableIds)
                     : rows.executeQuery(settings, body, tableIds));
-  }
-
-  /** See {@link NestedStatements#executeStatement}. */
-  private static Set<Integer> listAffectedTableIds(Plan plan, Set<Integer> tableIds) {
-    RoutineEffects called =
-        plan.routines() == null ? RoutineEffects.NONE : plan.routines().effects();
-    boolean hasOtherEffects =
-        called.access() == Routine.Access.EFFECTS
-            || plan.hasIrreversibleEffects()
-            || plan.lockingClauseCount() > 0;
-    if (!plan.command().isWrite()) {
-      return hasOtherEffects ? tableIds : Set.of();
-    }
-    TableAccess.Modification modification = Modifications.findModification(plan.root());
-    TableSchema insertTarget = Modifications.findInsertTarget(plan.root());
-    var affectedIds = new HashSet<Integer>();
-    if (modification != null) {
-      affectedIds.addAll(TableAccess.listAffectedTableIds(modification));
-    } else if (insertTarget != null) {
-      affectedIds.add(insertTarget.getId());
-    }
-    if (affectedIds.isEmpty()
-        || hasOtherEffects
-        || called.volatileAccess() != Routine.Access.NONE) {
-      affectedIds.addAll(tableIds);
-    }
-    return affectedIds;
   }
 
   private boolean needsOwnSnapshot(Plan plan) {
@@ -163,7 +133,7 @@ final class FunctionHost extends RoutineHost {
     Promise<Optional<NestedStatements.Savepoint>> created =
         caller.allowsWrites && nested != null && effects.access() == Routine.Access.EFFECTS
             ? nested
-                .createSavepoint(effects.listTableIds(frame.getRowAccess().getSchema()))
+                .createSavepoint(AffectedTables.listTableIds(effects, frame.getRowAccess().getSchema()))
                 .map(Optional::of)
             : Promise.of(Optional.empty());
     return created.map(

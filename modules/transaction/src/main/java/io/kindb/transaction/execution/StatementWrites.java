@@ -115,9 +115,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
 
   /** Returns the unbuffered writes for a query of {@code tableIds}, or null if it can see none. */
   @Nullable CallerWrites exposeUnbufferedWrites(Set<Integer> tableIds) {
-    return getUnbufferedTables().stream().anyMatch(table -> tableIds.contains(table.getId()))
-        ? writes.exposeUnbufferedWrites()
-        : null;
+    return concernsTables(tableIds) ? writes.exposeUnbufferedWrites() : null;
   }
 
   Set<TableSchema> getUnbufferedTables() {
@@ -134,14 +132,10 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     return taken;
   }
 
-  /** Returns whether an unbuffered write is to one of {@code tableIds}, or to a parent of one. */
+  /** Returns whether an unbuffered write is to one of {@code tableIds}. */
   boolean concernsTables(Set<Integer> tableIds) {
     return writes.getUnbufferedTables().stream()
-        .anyMatch(
-            table ->
-                tableIds.contains(table.getId())
-                    || table.getChildEdges().stream()
-                        .anyMatch(edge -> tableIds.contains(edge.getChild().getId())));
+        .anyMatch(table -> tableIds.contains(table.getId()));
   }
 
   @Override
