@@ -46,5 +46,7 @@ The audit table has a random key. Only the last row shows a clear cost, which is
 - Deferring the foreign keys of early buffered rows, as their deferrable keys are, was not built. `BlockHistory` requires each key to hold after every statement number, and each early buffering has its own number.
 - `RandomRoutineTest` fails on 0.4.0 for 12 of 12 seeds. On the first fixes it found five more faults: a reverted SET, a STABLE function and a WHERE clause that ran ahead of a changed setting,
   checks that began under a closed catalog version, and long calls that confirmed the catalog only at their end.
-- A later run of 20,000 new cases had two more failures of the last kinds, in seeds 1243 and 1361. Both are fixed and always run. The 20,000 cases were not repeated afterwards.
-- Its first form changed the schema without any pause. One committed cascade, with no trigger, then made no progress for 300 s. The cause is unknown, and the test now pauses for 20 ms.
+- A later run of 20,000 new cases had two more failures of the last kinds, in seeds 1243 and 1361. Both are fixed and always run.
+- Its first form changed the schema without any pause. One committed cascade, with no trigger, then made no progress for 300 s. The test paused for 20 ms until that [was fixed](../bugs/cascade-trails-a-series-of-schema-changes.md).
+- Without the pause, 7 of 56 seeds got 40001 from [an unconfirmed catalog](../bugs/slow-body-never-confirmed-its-catalog.md). After that fix, seeds 6001 to 6400, which are 20,000 cases, all passed. So did seeds 8001 to 8400, after the fixes below.
+- Testing each conjunct after the previous row's write also ran that row's [referential actions](../bugs/function-saw-the-actions-of-earlier-rows.md), which 0.4.0 had not. The generator did not find it.

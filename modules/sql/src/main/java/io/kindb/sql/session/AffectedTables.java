@@ -60,7 +60,12 @@ final class AffectedTables {
                   .noneMatch(
                       columnId ->
                           modification.isAssigned().test(columnId)
-                              || modification.table().getTable().columns().get(columnId).generation()
+                              || modification
+                                      .table()
+                                      .getTable()
+                                      .columns()
+                                      .get(columnId)
+                                      .generation()
                                   != null);
     };
   }

@@ -105,8 +105,7 @@ final class FunctionHost extends RoutineHost {
                 caller.allowsWrites
                     ? frame
                         .getNestedStatements()
-                        .executeStatement(
-                            settings, body, tableIds, affectedTableIds)
+                        .executeStatement(settings, body, tableIds, affectedTableIds)
                     : rows.executeQuery(settings, body, tableIds));
   }
 
@@ -133,7 +132,8 @@ final class FunctionHost extends RoutineHost {
     Promise<Optional<NestedStatements.Savepoint>> created =
         caller.allowsWrites && nested != null && effects.access() == Routine.Access.EFFECTS
             ? nested
-                .createSavepoint(AffectedTables.listTableIds(effects, frame.getRowAccess().getSchema()))
+                .createSavepoint(
+                    AffectedTables.listTableIds(effects, frame.getRowAccess().getSchema()))
                 .map(Optional::of)
             : Promise.of(Optional.empty());
     return created.map(
