@@ -51,6 +51,8 @@ class BackgroundJobTest extends TwoClientTestBase {
             "CREATE TABLE labels (id serial PRIMARY KEY, note_id int REFERENCES notes)",
             "CREATE TABLE IF NOT EXISTS notes (id int)",
             "CREATE ROLE reader PASSWORD 'secret'",
+            "GRANT SELECT ON tasks TO reader",
+            "REVOKE SELECT ON tasks FROM reader",
             "BEGIN; ALTER TABLE labels ADD COLUMN name text; CREATE TABLE tags (id int PRIMARY KEY); COMMIT",
             "TRUNCATE labels",
             "DROP TABLE labels")) {

@@ -304,6 +304,15 @@ class TableLockRuleTest extends TwoClientTestBase {
   }
 
   @Test
+  void grantAltersNoTable() {
+    client.query(
+        "BEGIN; CREATE ROLE reader; GRANT SELECT ON tasks TO reader; SELECT FROM projects");
+
+    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
+    client.query("COMMIT");
+  }
+
+  @Test
   void changeOfWhatNoTriggerUsesIsAdditive() {
     createRateTrigger();
     client.query("CREATE VIEW report AS SELECT id FROM tasks");

@@ -1,7 +1,5 @@
 package io.kindb.sql.ddl;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Grant;
 import io.kindb.catalog.NamespaceKey;
@@ -77,7 +75,11 @@ record GrantCommands(CatalogDraft draft) {
                       && relation.getKind() != RelationKind.INDEX
                       && (relation.getKind() == RelationKind.SEQUENCE) == concernsSequences);
     }
-    CatalogRelation relation = requireNonNull(draft.resolveRelation(name, /* ifExists= */ false));
+    // Unlike resolveRelation, this does not count the table as altered.
+    CatalogRelation relation = draft.findRelation(name);
+    if (relation == null) {
+      throw CatalogRelation.createUndefinedError(name);
+    }
     if (relation.getKind() == RelationKind.INDEX
         || (concernsSequences && relation.getKind() != RelationKind.SEQUENCE)) {
       throw CatalogDraft.createWrongKindError(
