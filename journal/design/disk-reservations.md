@@ -39,7 +39,7 @@ A test showed such a node full for good. So the limit on a full disk is relative
 | A join with 640 MiB free and a partition of 340 MB | Halts | Never full |
 | A restart of a small metadata leader | Halts | Never full |
 
-`RandomDiskCapacityTest` has finite, unequal disks, whose overflow is a defect. Without the reservations, 2 of its first 8 seeds overflow. Of 2,000 seeds, one overflowed with my first limits: a snapshot for a needed voter left too little for the WAL, so every snapshot now leaves one checkpoint of it.
+`RandomDiskCapacityTest` has finite, unequal disks, whose overflow is a defect. Without the reservations, 2 of its first 8 seeds overflow. Of 2,000 seeds, one overflowed with my first limits: a snapshot for a needed voter left too little for the WAL, so every snapshot now leaves one checkpoint of it. Another 2,000 seeds then passed.
 
 ## Costs and limits
 
