@@ -12,8 +12,18 @@ have been sent before the peer noticed anything.
 
 ## Fix
 
-A heartbeat rules out congestion only for the ticks up to the one that it echoes. Later ones stay pending, which delays the detection of
-a lossy node by one round trip of heartbeats. All 200 seeds pass.
+A heartbeat rules out congestion only for the ticks up to the one that it echoes. Later ones stay pending. All 200 seeds pass.
+
+## Cost
+
+A bad link is detected later. An independent model tester measured the simulated time over 8 seeds:
+
+| Fault | Before | After |
+|---|---|---|
+| 50% retransmission | 1.3 to 2.1 s | 1.4 to 4.0 s |
+| 20% retransmission | 1.2 to 3.1 s | 1.7 to 2.9 s |
+| 5% retransmission | The same on most seeds | One went from 12 to 32 s |
+| A distance of 300 ms | 1.4 s | About 2.1 s |
 
 ## Test
 

@@ -8,6 +8,7 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -59,11 +60,12 @@ public final class ClusterRun {
   private final FaultInjector faults;
   private final List<Workload> workloads;
 
-  private final AppliedChangeChecker changeChecker;
+  /** Null in a run that starts at version 4, which removes subtrees without a timestamp. */
+  private final @Nullable AppliedChangeChecker changeChecker;
 
   /**
-   * Is present in a third of the seeds, and in all of {@link Scenario#BACKUP} and {@link
-   * Scenario#COMBINED}.
+   * Is present in a third of the seeds with a {@link #changeChecker}, and in all of {@link
+   * Scenario#BACKUP} and {@link Scenario#COMBINED}.
    */
   private final @Nullable StreamChecker streamChecker;
 
@@ -83,7 +85,7 @@ public final class ClusterRun {
         scenario.runsAllWorkloads() && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
     int clusterVersion =
         scenario == Scenario.FAULTS && seed % 4 == 0
-            ? ClusterVersion.LATEST - 1
+            ? (seed % 8 == 4 ? ClusterVersion.OLDEST : ClusterVersion.LATEST - 1)
             : ClusterVersion.LATEST;
     cluster =
         SimulatedCluster.startWithReplicas(
@@ -95,12 +97,20 @@ public final class ClusterRun {
             drawThresholds(new Choices(sizes)),
             clusterVersion);
     new RarePathCounter(cluster, partitionCount, replicaCount, statistics).start();
-    changeChecker = new AppliedChangeChecker(cluster);
+    changeChecker =
+        ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL.isActiveIn(clusterVersion)
+            ? new AppliedChangeChecker(cluster)
+            : null;
     boolean hasAllConsumers = scenario == Scenario.COMBINED || scenario == Scenario.BACKUP;
-    streamChecker = hasAllConsumers || seed % 3 == 1 ? new StreamChecker(cluster) : null;
+    streamChecker =
+        changeChecker != null && (hasAllConsumers || seed % 3 == 1)
+            ? new StreamChecker(cluster)
+            : null;
     simulation = cluster.getSimulation();
     backup =
-        hasAllConsumers || seed % 2 == 1 ? new BackupRun(cluster, changeChecker, statistics) : null;
+        changeChecker != null && (hasAllConsumers || seed % 2 == 1)
+            ? new BackupRun(cluster, changeChecker, statistics)
+            : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
     fullDiskCapacityBytes =
         streamChecker != null && (hasAllConsumers || seed % 5 != 0) ? NEARLY_FULL_DISK_BYTES : 0;
@@ -178,11 +188,12 @@ public final class ClusterRun {
 
   /** A third of the seeds reads the row changes of every other partition. */
   private List<ChangeLogConsumer> drawConsumers() {
-    if (scenario == Scenario.BACKUP || simulation.getSeed() % 3 != 0) {
+    AppliedChangeChecker checker = changeChecker;
+    if (checker == null || scenario == Scenario.BACKUP || simulation.getSeed() % 3 != 0) {
       return List.of();
     }
     return IntStream.rangeClosed(1, cluster.getLatestSchema().getPartitionCount() / 2)
-        .mapToObj(number -> new ChangeLogConsumer(cluster, changeChecker, 2 * number))
+        .mapToObj(number -> new ChangeLogConsumer(cluster, checker, 2 * number))
         .toList();
   }
 
@@ -219,10 +230,12 @@ public final class ClusterRun {
     SimulatedConnection connection = connectToStableNode();
     workloads.forEach(workload -> workload.checkFinalState(connection));
     waitUntilReplicasAreComparable(connection);
-    changeChecker.checkTables();
-    statistics.addCount("change read from the log", changeChecker.countReadChanges());
-    if (streamChecker != null) {
-      checkStream(streamChecker, connection, changeChecker);
+    if (changeChecker != null) {
+      changeChecker.checkTables();
+      statistics.addCount("change read from the log", changeChecker.countReadChanges());
+      if (streamChecker != null) {
+        checkStream(streamChecker, connection, changeChecker);
+      }
     }
     if (backup != null) {
       checkRestoredCluster(backup.restoreRandomCut());
@@ -287,7 +300,8 @@ public final class ClusterRun {
     waitUntilCascadesAndMovesEnd();
     waitUntil(
         "every transaction is resolved", () -> hasNoOpenWork(cluster), CASCADE_DEADLINE_MILLIS);
-    checkStream(requireNonNull(streamChecker), connectToStableNode(), changeChecker);
+    checkStream(
+        requireNonNull(streamChecker), connectToStableNode(), requireNonNull(changeChecker));
   }
 
   /** It must finish the transactions, cascades and schema change of its cut. */
