@@ -140,6 +140,18 @@ class StreamEventTest extends SlotTestBase {
   }
 
   @Test
+  void temporaryKeyPrefersAnUnchangedColumnToAForeignKey() {
+    createSeats("UNIQUE (list_id, rank)");
+    connection.query("UPDATE seats SET rank = 1");
+    connection.query("UPDATE seats SET list_id = 3 - list_id");
+
+    assertThat(readAllChanges())
+        .map(change -> change.decodeNewRow().values()[1])
+        .hasSize(5)
+        .containsOnly(1L, 2L);
+  }
+
+  @Test
   @ExpectedFailure("the temporary key of an exchange of references has no parent")
   void temporaryKeyOfAForeignKeyColumnHasAParent() {
     createSeats("UNIQUE (list_id)");
@@ -151,12 +163,80 @@ class StreamEventTest extends SlotTestBase {
   }
 
   @Test
-  @ExpectedFailure("an exchange is planned under the constraints at the end of its block")
   void exchangeHasATemporaryKeyIfItsBlockDropsTheConstraint() {
     connection.query(
         "UPDATE lists SET position = 3 - position; ALTER TABLE lists DROP CONSTRAINT lists_position_key");
 
     assertThat(readEvents()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE seats DROP CONSTRAINT seats_rank_key",
+        "ALTER TABLE seats DROP CONSTRAINT seats_rank_key, DROP CONSTRAINT seats_name_key",
+        "ALTER TABLE seats DROP CONSTRAINT seats_rank_key; ALTER TABLE seats ADD UNIQUE (rank)",
+        "SAVEPOINT undone; ALTER TABLE seats DROP CONSTRAINT seats_rank_key; ROLLBACK TO undone"
+      })
+  void updatesNeverRepeatAKeyThatTheirBlockDrops(String ddl) {
+    connection.query(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY, name text UNIQUE, rank int NOT NULL UNIQUE);
+        ALTER PUBLICATION feed ADD TABLE seats""");
+    connection.query("INSERT INTO seats SELECT i, i, i FROM generate_series(0, 11) i");
+    connection.query(
+        """
+        BEGIN; UPDATE seats SET rank = rank + 1; UPDATE seats SET rank = rank - 1;
+        UPDATE seats SET id = 11 - id, name = (id + 1) % 12, rank = (rank * 5 + 1) % 12;
+        UPDATE seats SET rank = (rank + 1) % 12;"""
+            + ddl
+            + "; COMMIT");
+
+    assertSeatsNeverRepeatAKey();
+  }
+
+  @Test
+  void temporaryKeySatisfiesAConstraintThatItsBlockDrops() {
+    createSeats("UNIQUE (rank)");
+    connection.query(
+        "UPDATE seats SET rank = 3 - rank; ALTER TABLE seats ALTER rank DROP NOT NULL");
+
+    assertThat(readAllChanges())
+        .map(change -> change.decodeNewRow().values()[2])
+        .hasSize(3)
+        .doesNotContainNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rank, 2", "list_id, 3"})
+  void blockMayDropAColumnAfterAnExchange(String columnName, int expectedChangeCount) {
+    createSeats("UNIQUE (rank)");
+    connection.query("UPDATE seats SET rank = 3 - rank; ALTER TABLE seats DROP " + columnName);
+
+    assertThat(readAllChanges()).hasSize(expectedChangeCount);
+  }
+
+  @Test
+  void exchangeNeedsNoTemporaryKeyForAConstraintThatItsBlockAddsLater() {
+    createSeats("CHECK (id > 0)");
+    connection.query(
+        "UPDATE seats SET rank = 3 - rank; ALTER TABLE seats ADD CHECK (rank < 3), ADD UNIQUE (rank)");
+
+    assertThat(readEvents())
+        .containsExactlyInAnyOrder("seats [1, 1, 1] [1, 1, 2]", "seats [2, 2, 2] [2, 2, 1]");
+  }
+
+  @Test
+  void cycleOfALaterKeyKeepsTheOrderOfAnEarlierOne() {
+    connection.query(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY, name text UNIQUE, rank int UNIQUE, slot int NOT NULL CHECK (slot < 12));
+        ALTER PUBLICATION feed ADD TABLE seats""");
+    connection.query("INSERT INTO seats SELECT i, i, i, i FROM generate_series(0, 11) i");
+    connection.query(
+        "UPDATE seats SET rank = rank + 1, slot = (slot + 5) % 12; ALTER TABLE seats ADD UNIQUE (slot)");
+
+    assertSeatsNeverRepeatAKey();
   }
 
   @Test

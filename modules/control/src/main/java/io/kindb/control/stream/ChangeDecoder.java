@@ -229,9 +229,12 @@ final class ChangeDecoder {
         changes.add(change);
       }
     }
+    var hasEventsByTableId = new HashMap<Integer, Boolean>(0);
     return ChangeOrderer.orderChanges(
             hold.gateway().loop(),
             changes,
+            table ->
+                hasEventsByTableId.computeIfAbsent(table.getId(), id -> hasEvents(replayed, id)),
             table ->
                 finalFilter.isPublished(table, Publication.Operation.DELETE)
                     && finalFilter.isPublished(table, Publication.Operation.INSERT)
@@ -241,6 +244,12 @@ final class ChangeDecoder {
               ordered.removeIf(change -> change.lsn() == 0 && !isPublished.test(change));
               return new DecodedTransaction(transaction, truncatedTables, ordered);
             });
+  }
+
+  private static boolean hasEvents(List<ReplayedChange> replayed, int tableId) {
+    return replayed.stream()
+        .anyMatch(
+            candidate -> candidate.isEvent() && candidate.change().table().getId() == tableId);
   }
 
   private static boolean needsPublications(List<ReplayedChange> replayed) {

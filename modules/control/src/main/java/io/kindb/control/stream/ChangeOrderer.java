@@ -10,6 +10,7 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,17 +39,23 @@ final class ChangeOrderer {
 
   /**
    * Yields a mutable list, which may be {@code changes}. Only the updates of a table that satisfies
-   * {@code canSplit} are split.
+   * {@code canSplit}, and not {@code hasEvents}, are split.
    */
   static Promise<List<Change>> orderChanges(
-      EventLoop loop, List<Change> changes, Predicate<TableSchema> canSplit) {
+      EventLoop loop,
+      List<Change> changes,
+      Predicate<TableSchema> hasEvents,
+      Predicate<TableSchema> canSplit) {
     if (changes.size() < 2) {
       return Promise.of(changes);
     }
     changes.sort(STEP_ORDER);
     var orderer = new ChangeOrderer();
     return Slices.forEach(loop, changes, orderer::addChange)
-        .then(_ -> ReferenceOrder.sortChanges(loop, orderer.sortUpdates(changes, canSplit)));
+        .then(
+            _ ->
+                ReferenceOrder.sortChanges(
+                    loop, orderer.sortUpdates(changes, hasEvents, canSplit)));
   }
 
   private void addChange(Change change) {
@@ -73,7 +80,8 @@ final class ChangeOrderer {
             .toList());
   }
 
-  private List<Change> sortUpdates(List<Change> changes, Predicate<TableSchema> canSplit) {
+  private List<Change> sortUpdates(
+      List<Change> changes, Predicate<TableSchema> hasEvents, Predicate<TableSchema> canSplit) {
     if (releasersByKey.isEmpty()) {
       return changes;
     }
@@ -90,9 +98,15 @@ final class ChangeOrderer {
     var sorted = new ArrayList<Change>(changes.size());
     var halves = new ArrayList<Change>(0);
     for (int[] component : StrongComponents.sortComponents(dependencies)) {
+      boolean isCycle = component.length > 1;
+      if (isCycle && hasEvents.test(changes.get(component[0]).table())) {
+        // The cycle has a key that is newer than its statement, and the events are in order.
+        Arrays.stream(component).sorted().mapToObj(changes::get).forEach(sorted::add);
+        continue;
+      }
       for (int index : component) {
         Change change = changes.get(index);
-        if (component.length > 1 && canSplit.test(change.table())) {
+        if (isCycle && canSplit.test(change.table())) {
           halves.addAll(change.splitUpdate());
         } else {
           sorted.add(change);

@@ -61,11 +61,11 @@ final class CatalogDraft {
     base.objects().forEach(this::putObject);
   }
 
-  /** Restricts the draft to the features that {@code isActive} accepts. */
   boolean isFeatureActive(ClusterFeature feature) {
     return isFeatureActive.test(feature);
   }
 
+  /** Restricts the draft to the features that {@code isActive} accepts. */
   void setFeatureCheck(Predicate<ClusterFeature> isActive) {
     isFeatureActive = isActive;
   }

@@ -55,6 +55,10 @@ final class PublicationHistory {
   private final Map<Integer, NavigableMap<Integer, Description>> descriptionsByTableId =
       new HashMap<>(0);
 
+  /** The earlier definitions of published tables, keyed as the descriptions are. */
+  private final Map<Integer, NavigableMap<Integer, TableSchema>> definitionsByTableId =
+      new HashMap<>(0);
+
   private final Map<Integer, TableSchema> discardedTablesById = new HashMap<>(0);
 
   /** Returns the last definition of a table that a DROP or TRUNCATE has discarded, or null. */
@@ -79,6 +83,13 @@ final class PublicationHistory {
           && base.getTables().stream().anyMatch(old -> old.getTable().getOid() == oid)) {
         discardedTablesById.put(table.getId(), table);
       }
+      if (successor != null
+          && previous.isPublished(table)
+          && !table.getTable().equals(successor.getTable())) {
+        definitionsByTableId
+            .computeIfAbsent(table.getId(), _ -> new TreeMap<>())
+            .putIfAbsent(buffer.getStatementCount(), table);
+      }
       var description = Description.of(previous, table.getTable());
       if (successor == null || !description.equals(Description.of(next, successor.getTable()))) {
         descriptionsByTableId
@@ -96,9 +107,17 @@ final class PublicationHistory {
 
   /** Returns null if nothing has changed since statement {@code statementNumber}. */
   @Nullable Description findDescription(int statementNumber, int tableId) {
-    NavigableMap<Integer, Description> descriptions = descriptionsByTableId.get(tableId);
-    Map.Entry<Integer, Description> entry =
-        descriptions == null ? null : descriptions.ceilingEntry(statementNumber);
+    return findVersion(descriptionsByTableId.get(tableId), statementNumber);
+  }
+
+  /** Returns null if the table has not changed since statement {@code statementNumber}. */
+  @Nullable TableSchema findDefinition(int statementNumber, int tableId) {
+    return findVersion(definitionsByTableId.get(tableId), statementNumber);
+  }
+
+  private static <T> @Nullable T findVersion(
+      @Nullable NavigableMap<Integer, T> versions, int statementNumber) {
+    Map.Entry<Integer, T> entry = versions == null ? null : versions.ceilingEntry(statementNumber);
     return entry == null ? null : entry.getValue();
   }
 }

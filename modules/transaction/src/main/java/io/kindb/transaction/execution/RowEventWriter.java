@@ -37,6 +37,7 @@ final class RowEventWriter {
   private final WriteScope scope;
   private final PublicationHistory history;
   private final CommitRequest request;
+  private final KeyExchanges exchanges;
   private final Map<Integer, Boolean> publishedByTableId = new HashMap<>();
   private final Set<Integer> describedTableIds = new HashSet<>(0);
   private Map<Integer, RowWrite.Put> temporaryRowsByPosition = Map.of();
@@ -45,6 +46,7 @@ final class RowEventWriter {
     this.scope = scope;
     this.history = history;
     this.request = request;
+    exchanges = new KeyExchanges(scope, this::getTable, this::getStatementTable);
   }
 
   /** A single write under the commit's own catalog is its own event. */
@@ -79,8 +81,13 @@ final class RowEventWriter {
     return table != null ? table : requireNonNull(history.findDiscardedTable(tableId));
   }
 
+  private TableSchema getStatementTable(StatementChange change) {
+    RowChange first = change.first();
+    TableSchema earlier = history.findDefinition(first.statementNumber(), first.tableId());
+    return earlier != null ? earlier : getTable(first.tableId());
+  }
+
   private Promise<Unit> addChanges(List<StatementChange> changes) {
-    var exchanges = new KeyExchanges(scope, this::getTable);
     return scope
         .buffer()
         .runPass(changes, exchanges::addChange)
@@ -129,7 +136,7 @@ final class RowEventWriter {
         first.key(),
         new RowEvent(
             step,
-            first.position(),
+            exchanges.getEventPosition(first.position()),
             kind,
             key,
             Arrays.equals(oldKey, key) ? null : oldKey,
