@@ -26,17 +26,42 @@ class ReplicationSlotTest extends SlotTestBase {
   @Test
   void backlogLargerThanTheReadersMemoryArrivesInCommitOrder() {
     int nodeIndex = 2;
+    restartWithSmallBudget(nodeIndex);
+    List<String> expected = insertLargeRows();
+
+    assertThat(readChanges(nodeIndex, openSlot(nodeIndex))).isEqualTo(expected);
+  }
+
+  /** Each partition's first page has the shared transaction, followed by a large one. */
+  @Test
+  void largeTransactionsArriveAfterOneThatSpansAllPartitions() {
+    int nodeIndex = 2;
+    restartWithSmallBudget(nodeIndex);
+    connection.query("INSERT INTO items SELECT generate_series(1001, 1100)");
+    List<String> expected = insertLargeRows();
+
+    List<String> changes = readChanges(nodeIndex, openSlot(nodeIndex));
+    assertThat(changes.subList(0, 100))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1001, 1100).mapToObj(id -> "INSERT items " + id).toList());
+    assertThat(changes.subList(100, changes.size())).isEqualTo(expected);
+  }
+
+  private void restartWithSmallBudget(int nodeIndex) {
     cluster.killNode(nodeIndex);
     cluster.getMachine(nodeIndex).setMemoryBudgetBytes(16 << 20);
     cluster.startNode(nodeIndex);
     cluster.waitUntilReady();
-    var expected = new ArrayList<String>();
+  }
+
+  /** Returns the changes, each of which is a transaction. */
+  private List<String> insertLargeRows() {
+    var changes = new ArrayList<String>();
     for (int id = 0; id < 80; id++) {
       connection.query("INSERT INTO items VALUES (%d, repeat('x', 300000))".formatted(id));
-      expected.add("INSERT items " + id);
+      changes.add("INSERT items " + id);
     }
-
-    assertThat(readChanges(nodeIndex, openSlot(nodeIndex))).isEqualTo(expected);
+    return changes;
   }
 
   @Test

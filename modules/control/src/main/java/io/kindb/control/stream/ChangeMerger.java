@@ -195,6 +195,9 @@ final class ChangeMerger {
         && getFirstTimestamp(filledBuffers.last()) > getFirstTimestamp(filledBuffers.first())) {
       discardChanges(filledBuffers.removeLast());
     }
+    if (sizeBytes > targetBytes) {
+      discardLaterChanges(buffer);
+    }
     if (!reservation.tryResize(sizeBytes)) {
       throw new SqlException(
               sizeBytes > reservation.getLimitBytes()
@@ -216,6 +219,20 @@ final class ChangeMerger {
     buffer.resolvedTimestamp = getFirstTimestamp(buffer) - 1;
     buffer.changes.clear();
     addBytes(buffer, -buffer.sizeBytes);
+  }
+
+  /**
+   * Keeps only the changes at the first timestamp of {@code buffer}. A transaction in many
+   * partitions begins all their pages, and each page may end with a different large one.
+   */
+  private void discardLaterChanges(PartitionBuffer buffer) {
+    while (!buffer.changes.isEmpty()
+        && buffer.changes.getLast().timestamp() > getFirstTimestamp(buffer)) {
+      CommittedChange change = buffer.changes.removeLast();
+      hasBacklog = true;
+      buffer.resolvedTimestamp = change.timestamp() - 1;
+      addBytes(buffer, -estimateBytes(change));
+    }
   }
 
   private List<LoggedTransaction> takeTransactions(long endTimestamp) {
