@@ -496,6 +496,26 @@ class ImportTest {
   }
 
   @Test
+  void finishChecksAConvertedForeignKeyThatIsNotValid() throws Exception {
+    execute(
+        source,
+        """
+        CREATE EXTENSION citext;
+        CREATE TABLE users (email citext PRIMARY KEY);
+        CREATE TABLE comments (id int PRIMARY KEY, author citext);
+        ALTER TABLE comments ADD FOREIGN KEY (author) REFERENCES users NOT VALID;
+        INSERT INTO users VALUES ('Ann'); INSERT INTO comments VALUES (1, 'ann')""");
+    assertSuccess(startImport("--skip-unsupported"));
+
+    assertFailure(
+        runImportCommand(0, "finish"),
+        "(ann) violates the constraint public.comments.comments_author_fkey");
+
+    execute(source, "UPDATE comments SET author = 'Ann'");
+    assertFinishWithEqualTables("users", "comments");
+  }
+
+  @Test
   void checksADeferrableKeyOnlyForWholeTransactions() throws Exception {
     execute(
         source,

@@ -20,7 +20,7 @@ final class ConstraintScans {
   /**
    * The result of a foreign key or a CHECK can differ if a column's type or collation was replaced,
    * or if it passes a collation to any function but the equalities of text and bpchar. A deferrable
-   * key is checked in the source, whose index is in the order of the key.
+   * key is checked in the source, whose index is in the order of the key. A foreign key is checked even if it is NOT VALID, since its rows may have a parent only in the source.
    */
   private static final String CHECKS =
       """
@@ -40,7 +40,7 @@ final class ConstraintScans {
         SELECT conrelid, conname, false, format(
           'SELECT concat_ws('', '', %s) FROM %s c WHERE (%1$s) IS NOT NULL AND NOT EXISTS (SELECT FROM %3$s p WHERE %4$s)',
           names, conrelid::regclass, confrelid::regclass, equalities)
-        FROM constraints JOIN key_columns USING (oid) WHERE contype = 'f' AND convalidated AND EXISTS (SELECT FROM converted_columns
+        FROM constraints JOIN key_columns USING (oid) WHERE contype = 'f' AND EXISTS (SELECT FROM converted_columns
           WHERE (attrelid = conrelid AND attnum = ANY (conkey)) OR (attrelid = confrelid AND attnum = ANY (confkey)))
         UNION ALL SELECT conrelid, conname, false, format(
           'SELECT concat_ws('', '', %s) FROM %s c WHERE NOT (%s)', names, conrelid::regclass, pg_get_expr(conbin, conrelid))
