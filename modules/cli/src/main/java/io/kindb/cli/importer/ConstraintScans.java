@@ -20,7 +20,8 @@ final class ConstraintScans {
   /**
    * The result of a foreign key or a CHECK can differ if a column's type or collation was replaced,
    * or if it passes a collation to any function but the equalities of text and bpchar. A deferrable
-   * key is checked in the source, whose index is in the order of the key. A foreign key is checked even if it is NOT VALID, since its rows may have a parent only in the source.
+   * key is checked in the source, whose index is in the order of the key. A foreign key is checked
+   * even if it is NOT VALID, since its rows may have a parent only in the source.
    */
   private static final String CHECKS =
       """

@@ -17,6 +17,7 @@ import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,13 @@ public record DeletePage(
     UNDECIDED,
     /** The delete removes it, but retains no row with that key. */
     @Tag(2)
-    NOT_RETAINED
+    NOT_RETAINED,
+    /**
+     * The transaction has replaced this committed reference with another. If the delete clears that
+     * one and removes this parent, the undo restores this one instead.
+     */
+    @Tag(3)
+    REPLACED
   }
 
   /**
@@ -133,13 +140,16 @@ public record DeletePage(
       List<NulledColumn> columns,
       @Since(6) @Nullable ParentKey parent)
       implements Change {
-    /** Describes the reference that {@code oldRow} has and {@code newRow} has lost. */
+    /**
+     * Describes the reference that {@code oldRow} has and {@code newRow} has lost. A replaced one
+     * has all its columns in {@link #columns}.
+     */
     public static NulledReference create(
         Table table, ForeignKey foreignKey, Row oldRow, Row newRow, ParentState state) {
       var columns = new ArrayList<NulledColumn>(1);
       var keptValues = new ByteWriter(16);
       for (int id : foreignKey.childColumnIds()) {
-        boolean isNulled = newRow.values()[id] == null;
+        boolean isNulled = state == ParentState.REPLACED || newRow.values()[id] == null;
         ByteWriter writer = isNulled ? new ByteWriter(16) : keptValues;
         ValueCodec.writeValue(writer, getDataType(table, id), requireNonNull(oldRow.values()[id]));
         if (isNulled) {
@@ -179,6 +189,34 @@ public record DeletePage(
 
     public NulledReference withParent(@Nullable ParentKey newParent) {
       return new NulledReference(tableId, primaryKeyValues, columns, newParent);
+    }
+
+    public boolean hasParentState(ParentState state) {
+      return parent != null && parent.state == state;
+    }
+
+    /**
+     * Returns this reference with the values of {@code replaced}, or null if they differ in a
+     * column that was not set to NULL.
+     */
+    public @Nullable NulledReference findWithValuesOf(NulledReference replaced) {
+      ParentKey key = requireNonNull(parent);
+      var newColumns = new ArrayList<NulledColumn>(columns.size());
+      var keptValues = new ByteWriter(16);
+      for (NulledColumn earlier : replaced.columns) {
+        columns.stream()
+            .filter(column -> column.columnId == earlier.columnId)
+            .findFirst()
+            .ifPresentOrElse(
+                column ->
+                    newColumns.add(
+                        new NulledColumn(column.columnId, column.stamp, earlier.oldValue)),
+                () -> keptValues.writeRaw(earlier.oldValue));
+      }
+      return Arrays.equals(keptValues.toByteArray(), key.keptValues)
+          ? new NulledReference(
+              tableId, primaryKeyValues, newColumns, key.withState(ParentState.DELETED))
+          : null;
     }
 
     /** Returns, by column id of {@code table}, the values that the recorded columns had. */
@@ -236,11 +274,12 @@ public record DeletePage(
   /** Returns how many changes depend on which rows the cascades have removed. */
   public long countUndecidedChanges() {
     return writtenRows.size()
-        + references.stream()
-            .filter(
-                reference ->
-                    reference.parent != null && reference.parent.state == ParentState.UNDECIDED)
-            .count();
+        + countReferences(ParentState.UNDECIDED)
+        + countReferences(ParentState.REPLACED);
+  }
+
+  long countReferences(ParentState state) {
+    return references.stream().filter(reference -> reference.hasParentState(state)).count();
   }
 
   /** The rows precede the references, and those the written rows. */

@@ -32,7 +32,7 @@ public record DeleteSummary(
         new ArrayList<>(page.roots()),
         tableIds,
         page.rows().size(),
-        page.references().size(),
+        page.references().size() - page.countReferences(DeletePage.ParentState.REPLACED),
         page.countUndecidedChanges(),
         page.wallClockMicros());
   }

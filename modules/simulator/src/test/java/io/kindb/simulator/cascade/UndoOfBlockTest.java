@@ -72,6 +72,65 @@ class UndoOfBlockTest extends UndoTestBase {
     assertThat(readInvoices()).isEqualTo("1 2 a,2 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE tasks SET code = 'deleted-' || code WHERE project_id = 1",
+        "UPDATE tasks SET code = 'z' WHERE id = 1; UPDATE tasks SET code = 'a' WHERE id = 3",
+        "UPDATE tasks SET code = 'z' WHERE id = 1; UPDATE bookmarks SET task_code = NULL WHERE id = 1",
+        "UPDATE bookmarks SET task_code = 'b'; UPDATE bookmarks SET task_code = NULL",
+        "INSERT INTO tasks VALUES (4, 'd', 1); UPDATE bookmarks SET task_code = 'd'"
+      })
+  void referenceReturnsToItsCommittedParentInTheCascade(String writes) {
+    createBookmarks();
+    List<String> tables = List.of("tasks", "bookmarks");
+    List<Object> expectedRows = readTables(tables);
+    client.query("BEGIN; %s; DELETE FROM workspaces; COMMIT".formatted(writes));
+
+    assertThat(planAndUndo()).allMatch(line -> line.startsWith("restored"));
+    assertThat(readTables(tables)).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void reassignmentToARemainingParentStays() {
+    createBookmarks();
+    client.query("BEGIN; UPDATE bookmarks SET task_code = 'b'; DELETE FROM workspaces; COMMIT");
+
+    assertThat(planAndUndo()).allMatch(line -> line.startsWith("restored"));
+    assertThat(countRows("bookmarks WHERE task_code = 'b'")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"projects", "workspaces"})
+  void newReferenceToAChangedKeyIsReported(String rootTable) {
+    createBookmarks();
+    client.query("INSERT INTO bookmarks VALUES (3, 'b')");
+    client.query(
+        """
+        BEGIN; UPDATE tasks SET code = 'z' WHERE id = 1; UPDATE tasks SET code = 'a' WHERE id = 3;
+        UPDATE bookmarks SET task_code = 'a' WHERE id = 3; DELETE FROM %s WHERE id = 1; COMMIT"""
+            .formatted(rootTable));
+
+    assertThat(planAndUndo())
+        .contains("skipped 1 reference bookmarks: the referenced row no longer exists (3)");
+    assertThat(countRows("bookmarks WHERE id = 3 AND task_code IS NULL")).isOne();
+  }
+
+  @Test
+  @ExpectedFailure("a trigger's assignment of NULL to a NULL column does not change its stamp")
+  void laterNullOfATriggerIsNotOverwritten() {
+    client.query("DELETE FROM projects WHERE id = 1");
+    client.query(
+        """
+        CREATE FUNCTION clear_project() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN NEW.project_id := NULL; RETURN NEW; END';
+        CREATE TRIGGER clear_project BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION clear_project()""");
+    client.query("UPDATE invoices SET amount = 0 WHERE id = 1");
+    planAndUndo();
+
+    assertThat(readInvoices()).isEqualTo("1,2 2 b");
+  }
+
   @Test
   void deleteBelowAnInsertedRowIsListedByIt() {
     client.query("TRUNCATE comments");
@@ -162,6 +221,19 @@ class UndoOfBlockTest extends UndoTestBase {
         "BEGIN; DELETE FROM projects WHERE id = 3; ALTER TABLE projects ADD x serial; COMMIT");
 
     assertThat(countRows("kindb.deletes")).isOne();
+  }
+
+  private void createBookmarks() {
+    client.query(
+        """
+        CREATE TABLE workspaces (id int PRIMARY KEY);
+        ALTER TABLE projects ADD workspace_id int REFERENCES workspaces ON DELETE CASCADE;
+        INSERT INTO workspaces VALUES (1);
+        UPDATE projects SET workspace_id = 1 WHERE id = 1;
+        CREATE TABLE bookmarks (id int PRIMARY KEY,
+          task_code text REFERENCES tasks (code) ON DELETE SET NULL ON UPDATE CASCADE);
+        INSERT INTO tasks VALUES (3, 'c', 1);
+        INSERT INTO bookmarks VALUES (1, 'a'), (2, 'c')""");
   }
 
   private List<String> planAndUndo() {

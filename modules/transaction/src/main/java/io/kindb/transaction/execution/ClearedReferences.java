@@ -2,9 +2,12 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.DeletePage.NulledColumn;
 import io.kindb.partition.protocol.DeletePage.NulledReference;
 import io.kindb.partition.protocol.DeletePage.ParentState;
@@ -12,6 +15,7 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.transaction.buffer.RowHistory;
 import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +39,9 @@ final class ClearedReferences {
   private final Map<Integer, List<Parent>> parentsByTableId = new HashMap<>();
   private final Map<Integer, List<ForeignKeyHistory.Entry>> keysByTableId = new HashMap<>();
   private final Map<ForeignKey, Map<byte[], ParentState>> statesByForeignKey = new HashMap<>();
+
+  /** The keys that several deleted rows had, so an assigned reference may name any of them. */
+  private final Set<byte[]> reusedIdentities = KeyMap.createLookupSet();
 
   /** {@code cascadedTableIds} are the tables in which cascades may delete after the commit. */
   ClearedReferences(Schema schema, ForeignKeyHistory history, Set<Integer> cascadedTableIds) {
@@ -64,6 +71,50 @@ final class ClearedReferences {
     return matches;
   }
 
+  /**
+   * Returns the committed references of {@code row} that the transaction has replaced, if a cascade
+   * may remove their parents and the successor is cleared, or may be after the commit.
+   */
+  List<NulledReference> listReplacedReferences(
+      TableSchema table, Row row, List<RowHistory.Version> versions) {
+    if (cascadedTableIds.isEmpty() || versions.isEmpty() || !versions.getLast().isCommitted()) {
+      return List.of();
+    }
+    Row committed = versions.getLast().row();
+    var references = new ArrayList<NulledReference>(0);
+    for (Edge edge : table.getParentEdges()) {
+      ForeignKey foreignKey = edge.getForeignKey();
+      List<Integer> columnIds = foreignKey.childColumnIds();
+      if (!cascadedTableIds.contains(foreignKey.parentTableId())
+          || !hasColumns(row, columnIds)
+          || !hasColumns(committed, columnIds)
+          || !hasReference(committed, columnIds)
+          || (hasReference(row, columnIds)
+              && foreignKey.onDelete() != ReferentialAction.SET_NULL)) {
+        continue;
+      }
+      Row successor =
+          hasReference(row, columnIds)
+              ? row
+              : requireNonNull(findLastReference(versions, columnIds)).row();
+      if (!columnIds.stream()
+          .allMatch(id -> table.isSameKey(id, committed.values()[id], successor.values()[id]))) {
+        references.add(
+            NulledReference.create(
+                table.getTable(), foreignKey, committed, row, ParentState.REPLACED));
+      }
+    }
+    return references;
+  }
+
+  private static RowHistory.@Nullable Version findLastReference(
+      List<RowHistory.Version> versions, List<Integer> columnIds) {
+    return versions.stream()
+        .filter(version -> hasReference(version.row(), columnIds))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** The committed reference has precedence over one that the transaction has assigned. */
   private @Nullable Match findMatch(
       ForeignKeyHistory.Entry key, Row row, List<RowHistory.Version> versions) {
@@ -71,11 +122,7 @@ final class ClearedReferences {
     if (!hasColumns(row, columnIds) || hasReference(row, columnIds)) {
       return null;
     }
-    RowHistory.Version cleared =
-        versions.stream()
-            .filter(version -> hasReference(version.row(), columnIds))
-            .findFirst()
-            .orElse(null);
+    RowHistory.Version cleared = findLastReference(versions, columnIds);
     if (cleared == null || cleared.statementNumber() > key.lastStatementNumber()) {
       return null;
     }
@@ -85,6 +132,11 @@ final class ClearedReferences {
             ? oldest
             : cleared;
     ParentState state = findState(key, version.row());
+    if (state == ParentState.DELETED
+        && !version.isCommitted()
+        && reusedIdentities.contains(encodeParentIdentity(key, version.row()))) {
+      state = ParentState.NOT_RETAINED;
+    }
     boolean hadReference = oldest.isCommitted() && hasReference(oldest.row(), columnIds);
     // A reference that began and ended in the transaction, like its parent, is no loss.
     return state == null || (state == ParentState.NOT_RETAINED && !hadReference)
@@ -97,12 +149,7 @@ final class ClearedReferences {
   /** Returns null if the delete cannot remove the parent of {@code child}. */
   private @Nullable ParentState findState(ForeignKeyHistory.Entry key, Row child) {
     ForeignKey foreignKey = key.foreignKey();
-    byte[] identity =
-        Edges.encodeParentIdentity(
-            key.parent(),
-            foreignKey.parentColumnIds(),
-            child.values(),
-            foreignKey.childColumnIds());
+    byte[] identity = encodeParentIdentity(key, child);
     if (identity == null) {
       return null;
     }
@@ -113,16 +160,31 @@ final class ClearedReferences {
         : state;
   }
 
+  private static byte @Nullable [] encodeParentIdentity(ForeignKeyHistory.Entry key, Row child) {
+    ForeignKey foreignKey = key.foreignKey();
+    return Edges.encodeParentIdentity(
+        key.parent(), foreignKey.parentColumnIds(), child.values(), foreignKey.childColumnIds());
+  }
+
   private Map<byte[], ParentState> indexParents(ForeignKeyHistory.Entry key) {
     List<Integer> columnIds = key.foreignKey().parentColumnIds();
     Map<byte[], ParentState> statesByIdentity = KeyMap.createLookupMap();
+    Map<byte[], Row> firstRowsByIdentity = KeyMap.createLookupMap();
     for (Parent parent : parentsByTableId.getOrDefault(key.parent().id(), List.of())) {
       byte[] identity =
           hasColumns(parent.row, columnIds)
               ? Edges.encodeParentIdentity(key.parent(), columnIds, parent.row.values(), columnIds)
               : null;
-      if (identity != null && statesByIdentity.get(identity) != ParentState.DELETED) {
+      if (identity == null) {
+        continue;
+      }
+      if (statesByIdentity.get(identity) != ParentState.DELETED) {
         statesByIdentity.put(identity, parent.state);
+      }
+      Row firstRow = firstRowsByIdentity.putIfAbsent(identity, parent.row);
+      if (firstRow != null
+          && !(firstRow.isSameRow(parent.row) && Arrays.equals(firstRow.key(), parent.row.key()))) {
+        reusedIdentities.add(identity);
       }
     }
     return statesByIdentity;

@@ -131,7 +131,13 @@ final class DeleteMarker {
           getIntent(row.key()).nulledKeys().add(row.key());
         }
       }
-      if (table != null && mayBeCascaded(table, row, cascadedTableIds)) {
+      if (table == null) {
+        continue;
+      }
+      references
+          .listReplacedReferences(table, row, versions)
+          .forEach(reference -> getIntent(row.key()).references().add(reference));
+      if (mayBeCascaded(table, row, cascadedTableIds)) {
         markOwnWrite(row, versions);
       }
     }

@@ -2,6 +2,7 @@ package io.kindb.transaction.undo;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
@@ -16,6 +17,8 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.constraint.Edges;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -34,11 +37,32 @@ import org.jspecify.annotations.Nullable;
 final class UndecidedChanges {
   private static final int HEAP_BYTES_PER_CHANGE = 160;
 
+  /** Identifies a reference by its row and its foreign key. */
+  private record ReferenceId(
+      int tableId,
+      ByteBuffer primaryKeyValues,
+      List<Integer> childColumnIds,
+      int parentTableId,
+      List<Integer> parentColumnIds) {
+    ReferenceId(NulledReference reference, ParentKey parent) {
+      this(
+          reference.tableId(),
+          ByteBuffer.wrap(reference.primaryKeyValues()),
+          parent.childColumnIds(),
+          parent.tableId(),
+          parent.columnIds());
+    }
+  }
+
   private final Schema schema;
+  private final Map<ReferenceId, NulledReference> replacedReferencesById = new HashMap<>();
   private final Map<byte[], WrittenRow> writtenRowsByKey = KeyMap.createLookupMap();
 
   /** The keys of the written rows that the delete has removed. */
   private final Set<byte[]> replacedKeys = KeyMap.createLookupSet();
+
+  /** The referenced keys that the transaction gave to rows which return with their earlier ones. */
+  private final Set<byte[]> assignedIdentities = KeyMap.createLookupSet();
 
   /** For the parent of each undecided reference, whether the delete has removed it. */
   private final Map<byte[], Boolean> deletionsByIdentity = KeyMap.createLookupMap();
@@ -79,7 +103,10 @@ final class UndecidedChanges {
     DeletePage.Change change =
         switch (item.change()) {
           case DeletedRow row -> resolveRow(row);
-          case NulledReference reference -> resolveReference(reference);
+          case NulledReference reference ->
+              reference.hasParentState(ParentState.REPLACED)
+                  ? null
+                  : resolveReference(selectParent(reference));
           case WrittenRow _ -> null;
         };
     return change == null ? null : item.withChange(change);
@@ -89,8 +116,13 @@ final class UndecidedChanges {
     if (change instanceof WrittenRow row) {
       writtenRowsByKey.put(row.key(), row);
       heapBytes += HEAP_BYTES_PER_CHANGE + row.computeSizeBytes();
-    } else if (change instanceof NulledReference reference && isUndecided(reference)) {
+    } else if (change instanceof NulledReference reference
+        && (isUndecided(reference) || reference.hasParentState(ParentState.REPLACED))) {
       ParentKey parent = requireNonNull(reference.parent());
+      if (parent.state() == ParentState.REPLACED) {
+        replacedReferencesById.put(new ReferenceId(reference, parent), reference);
+        heapBytes += 3 * HEAP_BYTES_PER_CHANGE + reference.computeSizeBytes();
+      }
       keyColumnIdsByParentId
           .computeIfAbsent(parent.tableId(), _ -> new LinkedHashSet<>())
           .add(parent.columnIds());
@@ -109,6 +141,7 @@ final class UndecidedChanges {
         && RowCodec.getCreationStamp(row.storedValue()) == written.creationStamp()) {
       replacedKeys.add(written.key());
       resolved = written.earlierRow();
+      recordAssignedKeys(row, resolved);
     }
     if (resolved != null && keyColumnIdsByParentId.containsKey(resolved.tableId())) {
       recordParent(resolved);
@@ -124,12 +157,63 @@ final class UndecidedChanges {
     }
     Row row = table.getRowCodec().decodeRow(deleted.key(), deleted.storedValue());
     for (List<Integer> columnIds : requireNonNull(keyColumnIdsByParentId.get(table.getId()))) {
-      byte[] identity =
-          Edges.encodeParentIdentity(table.getTable(), columnIds, row.values(), columnIds);
+      byte[] identity = encodeIdentity(table, columnIds, row);
       if (identity != null) {
         deletionsByIdentity.replace(identity, true);
       }
     }
+  }
+
+  /**
+   * The parent from before the transaction has precedence. A reference to a key that the
+   * transaction has assigned is reported, since after the undo that key may be another row's.
+   */
+  private NulledReference selectParent(NulledReference reference) {
+    ParentKey parent = reference.parent();
+    if (parent == null || (replacedReferencesById.isEmpty() && assignedIdentities.isEmpty())) {
+      return reference;
+    }
+    NulledReference replaced = replacedReferencesById.get(new ReferenceId(reference, parent));
+    NulledReference committed =
+        replaced != null && isParentDeleted(replaced) ? reference.findWithValuesOf(replaced) : null;
+    if (committed != null) {
+      return committed;
+    }
+    byte[] identity = findParentIdentity(reference);
+    return identity != null && assignedIdentities.contains(identity)
+        ? reference.withParent(parent.withState(ParentState.NOT_RETAINED))
+        : reference;
+  }
+
+  private void recordAssignedKeys(DeletedRow removed, @Nullable DeletedRow earlier) {
+    TableSchema table = schema.findTable(removed.tableId());
+    if (table == null
+        || table.getChildEdges().isEmpty()
+        || earlier == null
+        || earlier.storedValue().length == 0) {
+      return;
+    }
+    Row removedRow = table.getRowCodec().decodeRow(removed.key(), removed.storedValue());
+    Row earlierRow = table.getRowCodec().decodeRow(earlier.key(), earlier.storedValue());
+    for (Edge edge : table.getChildEdges()) {
+      List<Integer> columnIds = edge.getForeignKey().parentColumnIds();
+      byte[] identity = encodeIdentity(table, columnIds, removedRow);
+      if (identity != null
+          && !Arrays.equals(identity, encodeIdentity(table, columnIds, earlierRow))
+          && assignedIdentities.add(identity)) {
+        heapBytes += HEAP_BYTES_PER_CHANGE + identity.length;
+      }
+    }
+  }
+
+  private static byte @Nullable [] encodeIdentity(
+      TableSchema table, List<Integer> columnIds, Row row) {
+    return Edges.encodeParentIdentity(table.getTable(), columnIds, row.values(), columnIds);
+  }
+
+  private boolean isParentDeleted(NulledReference reference) {
+    byte[] identity = findParentIdentity(reference);
+    return identity != null && deletionsByIdentity.getOrDefault(identity, false);
   }
 
   /** A reference that cannot be decided is kept, so that it is reported. */
@@ -146,8 +230,7 @@ final class UndecidedChanges {
       return reference;
     }
     ParentKey parent = requireNonNull(reference.parent());
-    byte[] identity = findParentIdentity(reference);
-    if (identity != null && deletionsByIdentity.getOrDefault(identity, false)) {
+    if (isParentDeleted(reference)) {
       return reference;
     }
     return unreadableTableIds.contains(parent.tableId())
@@ -175,6 +258,6 @@ final class UndecidedChanges {
   }
 
   private static boolean isUndecided(NulledReference reference) {
-    return reference.parent() != null && reference.parent().state() == ParentState.UNDECIDED;
+    return reference.hasParentState(ParentState.UNDECIDED);
   }
 }
