@@ -11,6 +11,6 @@ On a self-referencing table, such a DELETE missed rows or gave 23503 or 27000. A
 
 **Cost.** One map entry for each write of the caller, and for each of its entries in a searched index. No account counts them. The round trips of the early checks are gone.
 
-**Open.** A nested statement that may do so still makes the earlier rows act first: `TriggerTest.deleteIgnoresItsCascadesBesideAFunctionThatWritesItsTable`.
+A nested statement that may do so has [another fix](function-that-writes-its-table-saw-early-actions.md).
 
 **Test.** `compatible/routines/caller_writes.test`, `TriggerTest.childPrecedesItsParentBesideATriggerThatReadsTheirTable`.

@@ -37,7 +37,7 @@ public interface NestedStatements {
 
   /**
    * Runs {@code body}, which sees the attempt's writes so far. Their referential actions and checks
-   * precede it only if they concern {@code affectedTableIds}.
+   * precede it only if they concern {@code affectedTableIds}. Its reads do not see those actions.
    *
    * @param tableIds the tables that it may access, also through its functions and triggers
    * @param affectedTableIds those that it may write, lock or check. If it both writes and has

@@ -268,7 +268,6 @@ class TriggerTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("a nested write of the table runs the earlier rows' referential actions")
   void deleteIgnoresItsCascadesBesideAFunctionThatWritesItsTable() {
     client.query(
         """
@@ -281,6 +280,56 @@ class TriggerTest extends TwoClientTestBase {
     client.query("DELETE FROM members WHERE has_follower(id)");
 
     assertThat(countRows("members")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE follows SET target_id = 0 WHERE target_id = 3 - member_id",
+        "UPDATE follows SET target_id = target_id + 1 WHERE source_id = 3 - member_id",
+        "DELETE FROM follows WHERE source_id = 3 - member_id",
+        "PERFORM FROM follows WHERE source_id = 3 - member_id FOR SHARE",
+        "PERFORM FROM follows FOR UPDATE SKIP LOCKED",
+        "INSERT INTO follows VALUES (3 - member_id, 9) ON CONFLICT (source_id) DO NOTHING",
+        "INSERT INTO follows VALUES (0, 3 - member_id) ON CONFLICT (target_id) DO NOTHING",
+        "UPDATE notes SET id = id WHERE id = 3 - member_id",
+        "BEGIN DELETE FROM follows; EXCEPTION WHEN OTHERS THEN NULL; END"
+      })
+  void nestedWriteOfARowThatAnEarlyActionChangedIsRefused(String statement) {
+    createMembers(statement);
+
+    assertThat(client.awaitResult("DELETE FROM members WHERE id > 0 AND visit(id)").getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+
+    assertThat(countRows("members WHERE visit_count = 0")).isEqualTo(3);
+    assertThat(countRows("follows WHERE source_id = target_id")).isEqualTo(2);
+    assertThat(countRows("notes WHERE author_id = id")).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure("the foreign keys of a nested statement see the earlier rows' actions")
+  void nestedInsertReferencesARowThatTheCallersCascadeDeletes() {
+    createMembers("INSERT INTO likes VALUES (3 - member_id)");
+    client.query("CREATE TABLE likes (id int PRIMARY KEY REFERENCES follows ON DELETE CASCADE)");
+
+    assertThat(client.awaitResult("DELETE FROM members WHERE id > 0 AND visit(id)").getSqlState())
+        .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  /** The function {@code visit} writes {@code members}. Its second call runs {@code statement}. */
+  private void createMembers(String statement) {
+    client.query(
+        """
+        CREATE TABLE members (id int PRIMARY KEY, visit_count int DEFAULT 0);
+        CREATE TABLE follows (source_id int PRIMARY KEY REFERENCES members ON DELETE CASCADE, target_id int UNIQUE);
+        CREATE TABLE notes (id int PRIMARY KEY, author_id int REFERENCES members ON DELETE SET NULL);
+        CREATE FUNCTION visit(member_id int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE call_count int; BEGIN
+          UPDATE members SET visit_count = visit_count + 1 WHERE id = 0 RETURNING visit_count INTO call_count;
+          IF call_count = 2 THEN %s; END IF;
+          RETURN true; END $$"""
+            .formatted(statement));
+    client.query(
+        "INSERT INTO members VALUES (0), (1), (2); INSERT INTO follows VALUES (1, 1), (2, 2); INSERT INTO notes VALUES (1, 1), (2, 2)");
   }
 
   @Test

@@ -96,7 +96,8 @@ final class StatementAttempt implements RowAccess {
   public <T> Promise<T> executeQuery(
       StatementSettings nestedSettings, StatementBody<T> body, Set<Integer> tableIds) {
     return getNestedRuns()
-        .executeStatement(nestedSettings, body, tableIds, reads.findCallerWrites());
+        .executeStatement(
+            nestedSettings, body, tableIds, reads.findCallerWrites(), reads.findEarlyActions());
   }
 
   NestedRuns getNestedRuns() {
@@ -117,6 +118,7 @@ final class StatementAttempt implements RowAccess {
 
   /** See {@link StatementNesting#checkUnchanged}. */
   void checkUnchanged(Row row) {
+    reads.checkNoEarlyAction(row.key());
     if (nesting != null) {
       nesting.checkUnchanged(row);
     }

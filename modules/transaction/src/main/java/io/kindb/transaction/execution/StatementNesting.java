@@ -13,6 +13,7 @@ import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.CallerWrites;
+import io.kindb.transaction.buffer.EarlyActions;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
@@ -21,6 +22,7 @@ import io.kindb.transaction.constraint.CheckMode;
 import io.kindb.transaction.constraint.CheckRequest;
 import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintTiming;
+import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +43,9 @@ final class StatementNesting implements NestedStatements {
 
   /** Returns to the state before the first change of the buffer. Null until then. */
   private @Nullable Runnable undo;
+
+  /** Null unless early rows may have had referential actions, and after the last row. */
+  private @Nullable EarlyActions earlyActions;
 
   private BooleanSupplier writeCheck = () -> false;
   private int openSavepointCount;
@@ -68,7 +73,12 @@ final class StatementNesting implements NestedStatements {
               beginChanges();
               return attempt
                   .getNestedRuns()
-                  .executeStatement(settings, body, tableIds, findVisibleWrites(tableIds));
+                  .executeStatement(
+                      settings,
+                      body,
+                      tableIds,
+                      findVisibleWrites(tableIds),
+                      earlyActions != null ? earlyActions : attempt.getReads().findEarlyActions());
             });
   }
 
@@ -80,6 +90,7 @@ final class StatementNesting implements NestedStatements {
 
   /** Precedes the end of the body. The attempt then buffers its remaining writes itself. */
   Promise<Unit> finishWrites() {
+    endEarlyActions();
     if (undo != null) {
       attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
     }
@@ -90,6 +101,7 @@ final class StatementNesting implements NestedStatements {
   public Promise<List<ActionChange>> applyWrites() {
     checkLocalInvariant(
         openSavepointCount == 0, "a statement ends with openSavepointCount=%d", openSavepointCount);
+    endEarlyActions();
     return bufferLastWrites()
         .map(
             _ -> {
@@ -192,11 +204,55 @@ final class StatementNesting implements NestedStatements {
         id ->
             state.setTiming(
                 state.getTiming().withDeferredKeys(attempt.schema.getTable(id).getTable())));
-    return Promise.start(this::bufferWrites).andFinally(() -> state.setTiming(timing));
+    return Promise.start(() -> bufferWrites(/* isEarly= */ true))
+        .andFinally(() -> state.setTiming(timing));
+  }
+
+  /** The buffer has the changes of {@code ownWrites} first, and then those of their actions. */
+  private void hideActions(List<RowWrite> ownWrites, int startSize) {
+    WriteBuffer buffer = state.getBuffer();
+    int statementNumber = buffer.getStatementCount();
+    List<RowChange> changes =
+        buffer.listChanges().subList(startSize, state.getExpander().getStableSize()).stream()
+            .filter(change -> change.statementNumber() == statementNumber)
+            .toList();
+    int ownChangeCount = 0;
+    var deletedTables = new HashSet<TableSchema>();
+    for (RowWrite write : ownWrites) {
+      if (write instanceof RowWrite.Put put) {
+        ownChangeCount += put.changesPrimaryKey() ? 2 : 1;
+      } else {
+        ownChangeCount++;
+        deletedTables.add(write.table());
+      }
+    }
+    checkLocalInvariant(
+        ownChangeCount <= changes.size(),
+        "a statement with ownChangeCount=%d has buffered changeCount=%d",
+        ownChangeCount,
+        changes.size());
+    var tableIds = new HashSet<Integer>();
+    deletedTables.forEach(table -> tableIds.addAll(Edges.findAffectedTableIds(table)));
+    changes.stream().skip(ownChangeCount).forEach(change -> tableIds.add(change.tableId()));
+    if (tableIds.isEmpty()) {
+      return;
+    }
+    if (earlyActions == null) {
+      earlyActions = new EarlyActions(attempt.getReads().findEarlyActions());
+    }
+    earlyActions.addStatement(
+        statementNumber, changes.get(ownChangeCount - 1).position() + 1, tableIds);
+  }
+
+  private void endEarlyActions() {
+    if (earlyActions != null) {
+      earlyActions.checkNoRefusal();
+      earlyActions = null;
+    }
   }
 
   private Promise<Unit> bufferLastWrites() {
-    return bufferWrites()
+    return bufferWrites(/* isEarly= */ false)
         .then(_ -> uncheckedTableIds.isEmpty() ? Promise.done() : checkDeferrableKeys());
   }
 
@@ -219,7 +275,7 @@ final class StatementNesting implements NestedStatements {
         .then(checker -> checker.checkNewKeys(tableIds));
   }
 
-  private Promise<Unit> bufferWrites() {
+  private Promise<Unit> bufferWrites(boolean isEarly) {
     if (attempt.getWrites().getUnbufferedTables().isEmpty()) {
       return Promise.done();
     }
@@ -241,6 +297,9 @@ final class StatementNesting implements NestedStatements {
                       _ -> {
                         if (write.isVersionConfirmed()) {
                           attempt.getKeyReader().recordConfirmation();
+                        }
+                        if (isEarly) {
+                          hideActions(writes.writes(), startSize);
                         }
                         return recordActions(writes.writes(), startSize, log);
                       })

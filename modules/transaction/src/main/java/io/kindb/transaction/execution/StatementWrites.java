@@ -169,6 +169,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
                   : scope.createRowReader(),
               writes,
               new DeletedAncestorCheck(scope),
+              attempt.getReads()::checkNoEarlyAction,
               keysOnly);
       state.recordConflictLookup();
     }
@@ -204,6 +205,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
    * worker thread, once the body has used up what the event loop may compute.
    */
   private void addUncheckedPut(RowWrite.Put put) {
+    attempt.getReads().checkNoEarlyAction(put.row().key());
     long work = put.estimateKeyWork();
     keyWork += work < MIN_DEFERRED_KEY_WORK ? 0 : work;
     if (work < MIN_DEFERRED_KEY_WORK || keyWork <= IndexSchema.MAX_INLINE_WORK) {
