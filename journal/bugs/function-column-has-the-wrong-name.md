@@ -9,6 +9,6 @@ was named `f`, so `id` meant the outer table's column. Also, the row of a table 
 
 **Fix.** The only OUT, INOUT or TABLE parameter names the column, before the alias does. Whether the item is scalar follows from the result's type.
 
-**Cost.** A stored view lists its functions' column names, so one that 0.4.0 created keeps the meaning that it had. `pg_get_viewdef` shows that meaning.
+**Cost.** A stored view lists its functions' column names, so one that 0.4.0 created keeps the meaning that it had. `pg_get_viewdef` shows that meaning. Its whole rows needed [another fix](stored-view-changed-its-meaning.md).
 
 **Test.** `name_scopes.test`.

@@ -8,6 +8,6 @@
 
 **Fix.** A name with a schema matches only a relation of that schema that has no alias. Two items may share a name only if both are such relations.
 
-**Cost.** A schema before an alias, which the manual listed as accepted, gives PostgreSQL's 42P01.
+**Cost.** A schema before an alias, which the manual listed as accepted, gives PostgreSQL's 42P01, except in [a stored view](stored-view-changed-its-meaning.md).
 
 **Test.** `name_scopes.test`.

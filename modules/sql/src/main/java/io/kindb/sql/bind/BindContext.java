@@ -87,6 +87,7 @@ public final class BindContext {
   private final RoutineBindings routines = new RoutineBindings(this);
   private ViewExpansion views = new ViewExpansion(new HashMap<>(0));
   private @Nullable ResolvedNames resolvedNames;
+  private boolean isStoredView;
 
   public BindContext(
       FunctionRegistry functions,
@@ -149,6 +150,16 @@ public final class BindContext {
     usesTables = true;
     requireGrant(new Grant(view.namespace(), view.name(), Grant.Kind.SELECT));
     return views.planReference(this, view);
+  }
+
+  /** Declares that the statement's own text is the stored definition of a view. */
+  void markAsStoredView() {
+    isStoredView = true;
+  }
+
+  /** A view's stored text may have forms that only release 0.4.0 wrote. */
+  boolean isBindingStoredView() {
+    return isStoredView || views.isExpanding();
   }
 
   /** Makes the binding record what the names of the statement's own text resolve to. */

@@ -233,9 +233,13 @@ final class FromBinder {
         BoundQuery.project(calls.planSetCalls(ValuesNode.ONE_EMPTY_ROW, 0, List.of()), outputs)
             .resolveUnknownTypes(context);
     Items items = addDerived(plan, nested.getArguments(), alias);
-    return result.isScalar() && !function.withOrdinality()
-        ? new Items(items.tree, items.scope.withScalarRow())
-        : items;
+    // In a view of release 0.4.0, which lists all columns in the alias, one column is a scalar.
+    // Later releases store no such list for a row of one column that is used whole.
+    boolean isScalar =
+        outputs.size() == 1
+            && (result.isScalar()
+                || (context.isBindingStoredView() && !alias.columnNames().isEmpty()));
+    return isScalar ? new Items(items.tree, items.scope.withScalarRow()) : items;
   }
 
   private Items addDerived(BoundQuery plan, List<BoundExpression> arguments, FromItem.Alias alias) {

@@ -6,6 +6,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.QueryAnalyzer;
@@ -18,6 +19,7 @@ import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -49,6 +51,20 @@ public record QueryInspector(FunctionRegistry functions, SystemRelations systemR
   public Definition normalizeQuery(
       Query query, Schema schema, NameScope scope, ZoneId timeZone, Catalog renamedCatalog) {
     var context = createContext(schema, scope, ParameterTypes.createEmpty());
+    return normalizeInContext(query, context, timeZone, renamedCatalog);
+  }
+
+  @Override
+  public Definition normalizeView(
+      View view, Schema schema, NameScope scope, Catalog renamedCatalog) {
+    var context = createContext(schema, scope, ParameterTypes.createEmpty());
+    context.markAsStoredView();
+    return normalizeInContext(
+        SqlParser.parseStoredQuery(view.definition()), context, ZoneOffset.UTC, renamedCatalog);
+  }
+
+  private Definition normalizeInContext(
+      Query query, BindContext context, ZoneId timeZone, Catalog renamedCatalog) {
     ResolvedNames names = context.recordNames();
     new StatementBinder(context).planStatement(query);
     UnaryOperator<Expression> literalMapping =

@@ -101,7 +101,12 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
       return createReference(uses.getFirst());
     }
     FromItem rowItem = names.itemsByRowNode.get(node);
+    if (rowItem != null && getRelation(rowItem).isScalar()) {
+      return createReference(
+          new ResolvedNames.ColumnUse(rowItem, getRelation(rowItem).columns().getFirst()));
+    }
     if (rowItem != null) {
+      checkRowStorable(rowItem);
       return node instanceof Expression.Star
           ? new Expression.Star(QualifiedName.of(getAlias(rowItem)))
           : new Expression.ColumnReference(null, getAlias(rowItem));
@@ -112,6 +117,22 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
       return ((Expression.FunctionCall) node).withName(functionName);
     }
     return node instanceof Expression.Cast cast ? mapCast(cast) : literalMapping.apply(node);
+  }
+
+  /**
+   * With a column list, the row of a one-column function means that column's value in a stored view
+   * and in its dump. See {@link FromBinder}.
+   */
+  private void checkRowStorable(FromItem item) {
+    if (item instanceof FromItem.TableFunction function
+        && getRelation(item).columns().size() == 1
+        && (!listAliasColumns(item).isEmpty()
+            || (function.alias() != null && !function.alias().columnNames().isEmpty()))) {
+      throw SqlException.createUnsupported(
+              "the whole row of the one-column function \"%s\" in a view"
+                  .formatted(getRelation(item).name()))
+          .withField(SqlException.Field.HINT, "Use the name of its column.");
+    }
   }
 
   /** These would name a relation or its columns in a way that no dependency covers. */

@@ -325,7 +325,12 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   }
 
   @Nullable Relation findRelation(QualifiedName name) {
-    List<Relation> matches = relations.stream().filter(relation -> relation.hasName(name)).toList();
+    // Release 0.4.0 stored a schema before an alias. The items of a view have unique names.
+    QualifiedName key =
+        name.schema() != null && environment.context().isBindingStoredView()
+            ? QualifiedName.of(name.name())
+            : name;
+    List<Relation> matches = relations.stream().filter(relation -> relation.hasName(key)).toList();
     if (matches.size() > 1) {
       throw new SqlException(
           SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");

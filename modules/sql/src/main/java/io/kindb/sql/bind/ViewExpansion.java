@@ -67,6 +67,7 @@ final class ViewExpansion {
               .resolveUnknownTypes(context);
       var columns = new ArrayList<OutputColumn>();
       for (OutputColumn column : plan.columns()) {
+        checkColumnType(view, view.attributes().get(columns.size()), column);
         columns.add(
             new OutputColumn(
                 view.attributes().get(columns.size()).name(),
@@ -80,6 +81,17 @@ final class ViewExpansion {
     } finally {
       depth -= addedDepth;
       openViewIds.remove(view.id());
+    }
+  }
+
+  /** Release 0.4.0 let the columns of a function's table change under a view. */
+  private static void checkColumnType(View view, View.Attribute attribute, OutputColumn column) {
+    if (column.type().getOid() != attribute.typeOid()) {
+      throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "column \"%s\" of view \"%s\" would change its type to %s"
+                  .formatted(attribute.name(), view.name(), column.type().getSqlName()))
+          .withField(SqlException.Field.HINT, "Drop the view and create it again.");
     }
   }
 

@@ -4,6 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Dependency;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.type.ModifiedType;
 import java.time.ZoneId;
@@ -31,4 +32,7 @@ public interface QueryAnalyzer {
    */
   Definition normalizeQuery(
       Query query, Schema schema, NameScope scope, ZoneId timeZone, Catalog renamedCatalog);
+
+  /** Returns the current stored form of {@code view}, which any release may have stored. */
+  Definition normalizeView(View view, Schema schema, NameScope scope, Catalog renamedCatalog);
 }

@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Dependency;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
@@ -21,7 +22,6 @@ import io.kindb.sql.parser.QueryFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -120,13 +120,14 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
         base.streamObjects(View.class)
             .map(view -> view.id() + view.definition())
             .collect(Collectors.toSet());
+    Set<Integer> typeUserIds = changesTypes ? collectTypeUserIds(base) : Set.of();
     List<View> affected =
         target
             .streamObjects(View.class)
             .filter(view -> baseDefinitions.contains(view.id() + view.definition()))
             .filter(
                 view ->
-                    changesTypes
+                    typeUserIds.contains(view.id())
                         || changedRoutines.stream()
                             .anyMatch(
                                 routine ->
@@ -140,15 +141,47 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
     if (!affected.isEmpty()) {
       Schema baseSchema = compileSchema(base);
       List<View> renamed =
-          affected.stream()
-              .map(
-                  view -> {
-                    QueryAnalyzer.Definition definition = normalizeView(view, baseSchema, target);
-                    return view.withDefinition(definition.text(), definition.dependencies());
-                  })
-              .toList();
+          affected.stream().map(view -> applyNewNames(view, baseSchema, target)).toList();
       renamed.forEach(draft::putObject);
       verifyViews(renamed, "a change that would affect");
+    }
+  }
+
+  /**
+   * Returns the views that a change of a type may affect. One that is already unreadable, as
+   * release 0.4.0 could leave it, counts only if it names a type.
+   */
+  private Set<Integer> collectTypeUserIds(Catalog base) {
+    Schema schema = compileSchema(base);
+    return base.streamObjects(View.class)
+        .filter(
+            view ->
+                view.dependencies().stream().anyMatch(used -> used.kind() == Dependency.Kind.TYPE)
+                    || isReadable(view, schema))
+        .map(View::id)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isReadable(View view, Schema schema) {
+    try {
+      var _ = analyzer.describeQuery(createReadQuery(view), schema, draft.getScope());
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private View applyNewNames(View view, Schema baseSchema, Catalog target) {
+    try {
+      QueryAnalyzer.Definition definition = normalizeView(view, baseSchema, target);
+      return view.withDefinition(definition.text(), definition.dependencies());
+    } catch (SqlException error) {
+      throw SqlException.createUnsupported(
+              "a change that would affect the view \"%s\"".formatted(view.name()))
+          .withField(
+              SqlException.Field.DETAIL,
+              "Its stored query is invalid: %s.".formatted(error.getMessage()))
+          .withField(SqlException.Field.HINT, "Drop the view and create it again.");
     }
   }
 
@@ -214,12 +247,7 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
     try {
       QueryAnalyzer.Definition definition = normalizeView(view, schema, catalog);
       // The view itself is read as a statement would, which finds a cycle and excessive nesting.
-      var reference =
-          new FromItem.Relation(CatalogRelation.qualifyName(view.namespace(), view.name()), null);
-      Query query =
-          Query.of(
-              Query.Select.of(
-                  List.of(new SelectItem(new Expression.Star(null), null)), List.of(reference)));
+      Query query = createReadQuery(view);
       return definition.equals(new QueryAnalyzer.Definition(view.definition(), view.dependencies()))
               && describeAttributes(query, schema, List.of()).equals(view.attributes())
           ? null
@@ -232,13 +260,16 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
     }
   }
 
+  private static Query createReadQuery(View view) {
+    var reference =
+        new FromItem.Relation(CatalogRelation.qualifyName(view.namespace(), view.name()), null);
+    return Query.of(
+        Query.Select.of(
+            List.of(new SelectItem(new Expression.Star(null), null)), List.of(reference)));
+  }
+
   private QueryAnalyzer.Definition normalizeView(View view, Schema schema, Catalog renamedCatalog) {
-    return analyzer.normalizeQuery(
-        SqlParser.parseStoredQuery(view.definition()),
-        schema,
-        draft.getScope(),
-        ZoneOffset.UTC,
-        renamedCatalog);
+    return analyzer.normalizeView(view, schema, draft.getScope(), renamedCatalog);
   }
 
   private List<View.Attribute> describeAttributes(Query query, Schema schema, List<String> names) {
