@@ -91,6 +91,30 @@ class ChangeLogTest extends PartitionTestBase {
   }
 
   @Test
+  void limitedPageEndsBeforeEveryChangeThatMayNeedALargerEntry() {
+    long start = acquireHold(HOLDER_ID);
+    long firstTimestamp = commit(insertParent(ALONE, 1, 10));
+    Prepare insert = insertParent(WITH_OTHERS, 2, 10);
+    long voteTimestamp = prepare(insert);
+    long laterTimestamp = commit(insertParent(ALONE, 3, 10));
+    Prepare largeInsert = mergePrepares(200, index -> insertParent(WITH_OTHERS, 100 + index, 10));
+    long largeTimestamp = prepare(largeInsert);
+    partition.call(new Resolve(largeInsert.id(), largeTimestamp));
+    partition.call(new Resolve(insert.id(), voteTimestamp));
+
+    var first = (Changes) call(new ReadChanges(HOLDER_ID, start, MAX_BYTES, 1_000));
+    assertThat(first.changes())
+        .extracting(CommittedChange::timestamp)
+        .containsExactly(firstTimestamp);
+    long cursor = first.resolvedTimestamp();
+    assertThat(call(new ReadChanges(HOLDER_ID, cursor, MAX_BYTES, 1_000)))
+        .isEqualTo(new Changes(List.of(), cursor, true));
+    assertThat(readChanges(cursor, MAX_BYTES).changes())
+        .extracting(CommittedChange::timestamp)
+        .containsExactly(voteTimestamp, laterTimestamp, largeTimestamp);
+  }
+
+  @Test
   void trimKeepsTheVoteOfALaterOutcome() {
     long start = acquireHold(HOLDER_ID);
     commit(insertParent(ALONE, 1, 10));

@@ -121,6 +121,9 @@ public enum ClusterFeature {
   /** A commit logs each statement's changes of its published rows, besides its net effect. */
   ROW_EVENTS(6),
 
+  /** A page of row changes can end before a large log entry. */
+  ENTRY_LIMIT_OF_PAGES(6),
+
   /** Images and snapshots list the terms of compacted entries, which reveal a divergence. */
   TERM_HISTORY(5),
 

@@ -1,10 +1,13 @@
 package io.kindb.control.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Slices;
 import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
@@ -15,7 +18,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -47,6 +52,9 @@ final class ChangeMerger {
     final ArrayDeque<CommittedChange> changes = new ArrayDeque<>(1);
     long resolvedTimestamp;
     long sizeBytes;
+
+    /** Whether the next page may have a log entry above {@code MAX_PAGE_BYTES}. */
+    boolean expectsLargeEntry;
 
     PartitionBuffer(int partitionId, long resolvedTimestamp) {
       this.partitionId = partitionId;
@@ -143,6 +151,9 @@ final class ChangeMerger {
             });
   }
 
+  /**
+   * The size of a large log entry is unknown before it arrives, so those are read one at a time.
+   */
   private Promise<Unit> readRound() {
     hasBacklog = false;
     List<PartitionBuffer> pending =
@@ -151,7 +162,22 @@ final class ChangeMerger {
                 buffer -> buffer.resolvedTimestamp < pollTimestamp && buffer.sizeBytes < pageBytes)
             .sorted(Comparator.comparingLong(buffer -> buffer.resolvedTimestamp))
             .toList();
-    return Parallel.forEach(pending, READ_CONCURRENCY, this::readPage)
+    int maxEntryBytes =
+        hold.gateway().clusterVersion().isActive(ClusterFeature.ENTRY_LIMIT_OF_PAGES)
+            ? MAX_PAGE_BYTES
+            : 0;
+    Map<Boolean, List<PartitionBuffer>> groups =
+        pending.stream().collect(Collectors.partitioningBy(buffer -> buffer.expectsLargeEntry));
+    return Parallel.forEach(
+            requireNonNull(groups.get(false)),
+            READ_CONCURRENCY,
+            buffer -> readPage(buffer, maxEntryBytes))
+        .then(
+            _ ->
+                Parallel.forEach(
+                    requireNonNull(groups.get(true)),
+                    1,
+                    buffer -> readPage(buffer, /* maxEntryBytes= */ 0)))
         .map(
             unit -> {
               resolvedTimestamp =
@@ -164,14 +190,14 @@ final class ChangeMerger {
   }
 
   /** Without spare memory, only the partitions that hold the stream back are read. */
-  private Promise<Unit> readPage(PartitionBuffer buffer) {
+  private Promise<Unit> readPage(PartitionBuffer buffer, int maxEntryBytes) {
     checkOpen();
     long afterTimestamp = buffer.resolvedTimestamp;
     if (sizeBytes > targetBytes / 2 && afterTimestamp > resolvedTimestamp) {
       hasBacklog = true;
       return Promise.done();
     }
-    return hold.readChanges(buffer.partitionId, afterTimestamp, pageBytes)
+    return hold.readChanges(buffer.partitionId, afterTimestamp, pageBytes, maxEntryBytes)
         .map(
             page -> {
               checkOpen();
@@ -184,6 +210,9 @@ final class ChangeMerger {
 
   private void addPage(PartitionBuffer buffer, PartitionResponse.Changes page) {
     hasBacklog |= page.hasMore();
+    buffer.expectsLargeEntry =
+        (page.hasMore() && page.resolvedTimestamp() == buffer.resolvedTimestamp)
+            || page.changes().stream().anyMatch(change -> estimateBytes(change) > MAX_PAGE_BYTES);
     buffer.resolvedTimestamp = page.resolvedTimestamp();
     if (page.changes().isEmpty()) {
       return;

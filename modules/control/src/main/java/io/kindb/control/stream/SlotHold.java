@@ -94,10 +94,12 @@ record SlotHold(Gateway gateway, MetadataClient metadata, long holderId) {
 
   /** Yields nothing, after a pause, if the partition is unavailable. */
   Promise<Optional<PartitionResponse.Changes>> readChanges(
-      int partitionId, long afterTimestamp, int maxBytes) {
+      int partitionId, long afterTimestamp, int maxBytes, int maxEntryBytes) {
     return gateway
         .router()
-        .send(partitionId, new PartitionRequest.ReadChanges(holderId, afterTimestamp, maxBytes))
+        .send(
+            partitionId,
+            new PartitionRequest.ReadChanges(holderId, afterTimestamp, maxBytes, maxEntryBytes))
         .handle(
             response ->
                 response instanceof PartitionResponse.Changes changes
@@ -109,7 +111,8 @@ record SlotHold(Gateway gateway, MetadataClient metadata, long holderId) {
   /** Fails if a reachable group has released its hold. */
   Promise<Unit> checkHeld() {
     return Parallel.forEachPartition(
-            gateway.getLatestSchema().getPartitionCount(), id -> readChanges(id, Long.MAX_VALUE, 1))
+            gateway.getLatestSchema().getPartitionCount(),
+            id -> readChanges(id, Long.MAX_VALUE, 1, 0))
         .then(_ -> readCatalog(/* version= */ 0))
         .map(_ -> Unit.VALUE);
   }

@@ -649,11 +649,18 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
   /**
    * Reads about {@code maxBytes} of the row changes that have committed after {@code
    * afterTimestamp}.
+   *
+   * @param maxEntryBytes unless 0, the page ends before the changes that may need a larger log
+   *     entry. It then has more, and may be resolved only up to {@code afterTimestamp}
    */
   @Tag(94)
   @Since(5)
-  record ReadChanges(long holderId, long afterTimestamp, int maxBytes)
-      implements PartitionRequest<PartitionResponse.ChangesResponse> {}
+  record ReadChanges(long holderId, long afterTimestamp, int maxBytes, @Since(6) int maxEntryBytes)
+      implements PartitionRequest<PartitionResponse.ChangesResponse> {
+    public ReadChanges(long holderId, long afterTimestamp, int maxBytes) {
+      this(holderId, afterTimestamp, maxBytes, 0);
+    }
+  }
 
   /**
    * Summarizes the retained deletes up to {@code maxId}, from the newest. The response ends after

@@ -30,6 +30,7 @@ final class ChangeCollector {
   private final ClusterVersion version;
   private final long afterTimestamp;
   private final int maxBytes;
+  private final int maxEntryBytes;
   private final Map<TransactionId, Effect.Prepare> preparedById = new HashMap<>();
   private final List<CommittedChange> changes = new ArrayList<>();
   private long endTimestamp;
@@ -41,16 +42,27 @@ final class ChangeCollector {
 
   /** The log must have every change up to {@code resolvedTimestamp}. */
   ChangeCollector(
-      ClusterVersion version, long afterTimestamp, long resolvedTimestamp, int maxBytes) {
+      ClusterVersion version,
+      long afterTimestamp,
+      long resolvedTimestamp,
+      int maxBytes,
+      int maxEntryBytes) {
     this.version = version;
     this.afterTimestamp = afterTimestamp;
     this.maxBytes = maxBytes;
+    this.maxEntryBytes = maxEntryBytes;
     endTimestamp = Math.max(afterTimestamp, resolvedTimestamp);
   }
 
   /** Returns whether a later entry may have a change for the page. */
   boolean addEntry(LogBlocks.Entry entry) {
     if (endTimestamp == afterTimestamp || entry.oldestVoteTimestamp() > endTimestamp) {
+      return false;
+    }
+    if (maxEntryBytes > 0 && entry.command().length > maxEntryBytes) {
+      endTimestamp = Math.max(afterTimestamp, entry.oldestVoteTimestamp() - 1);
+      changes.removeIf(change -> !isInPage(change.timestamp()));
+      hasMore = true;
       return false;
     }
     followsUpgrade =

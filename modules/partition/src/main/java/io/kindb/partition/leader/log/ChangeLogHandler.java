@@ -165,7 +165,8 @@ public final class ChangeLogHandler {
             leadership.context.runtime().getClusterVersion(),
             afterTimestamp,
             Math.min(closedTimestamp, leadership.state.getOldestVoteTimestamp() - 1),
-            request.maxBytes());
+            request.maxBytes(),
+            request.maxEntryBytes());
     if (log.getLastTimestamp() <= afterTimestamp) {
       return Promise.of(collector.finishPage());
     }
