@@ -537,6 +537,17 @@ class ImportTest {
   }
 
   @Test
+  void acceptsAnalyzeOfAllTablesWhileFollowing() throws Exception {
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)");
+    assertSuccess(startImport());
+
+    cluster.execute("ANALYZE");
+    cluster.execute("VACUUM");
+
+    assertFinishWithEqualTables("items");
+  }
+
+  @Test
   void keepsFollowingIfTheReverseSlotCannotBeCreated() throws Exception {
     execute(source, "CREATE TABLE items (id int PRIMARY KEY)");
     assertSuccess(startImport());

@@ -1,6 +1,7 @@
 package io.kindb.sql.bind;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.Grant;
 import io.kindb.catalog.NameScope;
@@ -268,8 +269,11 @@ public final class BindContext {
     return table;
   }
 
+  /** Omits the control tables of an import, which no client may access. */
   void resolveAllTables() {
-    getCatalog().tables().forEach(table -> resolvedTables.add(getSchema().getTable(table.id())));
+    getCatalog().tables().stream()
+        .filter(table -> !table.namespace().schemaName().equals(DatabaseLock.CONTROL_SCHEMA))
+        .forEach(table -> resolvedTables.add(getSchema().getTable(table.id())));
     resolvedTables.forEach(table -> requireGrant(Grant.of(table.getTable(), Grant.Kind.SELECT)));
   }
 
