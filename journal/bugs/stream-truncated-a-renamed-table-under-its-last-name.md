@@ -10,7 +10,7 @@ An independent model tester found it. A block truncated and loaded a staging tab
 
 ## Fix
 
-`StreamProperties` keep the table's name at its last TRUNCATE, from cluster version 6. A block that truncates one table under two names gets 0A000. So does one that truncates a table under the name that a written table had before the block, since truncations precede all writes.
+`StreamProperties` keep the table's name at its last TRUNCATE, from cluster version 6. A block that truncates one table under two names gets 0A000. So does one that truncates a table under a name that another table has had since the block wrote it, because truncations precede all writes. The first version knew only the names from before the block, and a second model tester showed that a subscriber then kept a row.
 
 ## Test
 

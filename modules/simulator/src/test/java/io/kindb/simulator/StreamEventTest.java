@@ -300,6 +300,7 @@ class StreamEventTest extends SlotTestBase {
       strings = {
         "DELETE FROM cards; ALTER PUBLICATION feed DROP TABLE cards; ALTER TABLE cards ALTER id TYPE bigint USING id + 1",
         "TRUNCATE cards; DROP TABLE cards",
+        "ALTER TABLE cards RENAME TO old; ALTER TABLE lists RENAME TO cards; INSERT INTO cards VALUES (5); ALTER TABLE cards RENAME TO lists; ALTER TABLE old RENAME TO cards; TRUNCATE cards",
         "INSERT INTO lists VALUES (5); ALTER TABLE lists RENAME TO old; ALTER TABLE cards RENAME TO lists; TRUNCATE lists",
         "TRUNCATE cards; INSERT INTO cards VALUES (4); ALTER TABLE cards RENAME TO old; CREATE TABLE cards (id int); ALTER PUBLICATION feed ADD TABLE cards; TRUNCATE cards",
         "INSERT INTO cards VALUES (4); DROP TABLE cards; CREATE TABLE cards (id int); ALTER PUBLICATION feed ADD TABLE cards; TRUNCATE cards",
@@ -309,6 +310,16 @@ class StreamEventTest extends SlotTestBase {
   void blockThatWouldDiscardAPublishedChangeIsRefused(String sql) {
     assertThat(executeForSqlState(sql)).isEqualTo("0A000");
     assertThat(connection.query("SELECT id FROM cards")).containsExactly(List.of(3L));
+  }
+
+  @Test
+  void blockMayTruncateATableUnderANameThatHadNoWrites() {
+    connection.query(
+        """
+        ALTER TABLE lists RENAME TO old; INSERT INTO old VALUES (5);
+        ALTER TABLE cards RENAME TO lists; TRUNCATE lists""");
+
+    assertThat(readEvents()).containsExactly("old - [5, null]");
   }
 
   @Test

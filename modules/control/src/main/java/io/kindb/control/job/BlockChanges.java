@@ -18,6 +18,7 @@ import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.control.plan.StagedCatalog;
 import io.kindb.control.plan.StatementStage;
+import io.kindb.control.plan.WrittenTable;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
@@ -30,6 +31,7 @@ import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,6 +58,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
    */
   private final List<StagedCatalog> history = new ArrayList<>();
 
+  private final Set<WrittenTable> writtenTables = new LinkedHashSet<>(0);
   private boolean lastIsSavepoint = true;
   private @Nullable BlockJob job;
 
@@ -208,7 +211,12 @@ final class BlockChanges implements StagedChanges, MigrationJob {
 
   private Promise<Unit> runStage(
       StatementStage stage, StatementSettings settings, Promise<Unit> cancellation) {
-    StatementStage.Plan plan = stage.planStatement(staging.listWrittenTableIds(), renamer);
+    Set<Integer> writtenTableIds = staging.listWrittenTableIds();
+    // A rollback to a savepoint may have undone a table's writes.
+    writtenTables.removeIf(table -> !writtenTableIds.contains(table.id()));
+    writtenTables.addAll(stage.listWrittenTables(writtenTableIds));
+    stage.checkTruncation(List.copyOf(writtenTables));
+    StatementStage.Plan plan = stage.planStatement(writtenTableIds, renamer);
     checkSnapshotFits(plan);
     return getJob()
         .prepareBatch(plan.batch(), settings)

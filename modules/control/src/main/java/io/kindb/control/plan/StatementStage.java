@@ -147,15 +147,27 @@ public final class StatementStage {
         .toList();
   }
 
+  /** Returns the tables in {@code bufferedTableIds}, with their names before the statement. */
+  public List<WrittenTable> listWrittenTables(Set<Integer> bufferedTableIds) {
+    return previous.view().tables().stream()
+        .filter(table -> bufferedTableIds.contains(table.id()))
+        .map(table -> new WrittenTable(table.id(), table.getOid(), table.namespace(), table.name()))
+        .toList();
+  }
+
+  /** See {@link StreamedChanges#checkTruncation}. */
+  public void checkTruncation(List<WrittenTable> writtenTables) {
+    new StreamedChanges(previous, change.view())
+        .checkTruncation(schemaChange.truncatedTableIds(), writtenTables);
+  }
+
   /** Called once. {@code bufferedTableIds} are the tables that the block has written so far. */
   public Plan planStatement(Set<Integer> bufferedTableIds, ColumnRenamer renamer) {
     writtenTableIds.addAll(bufferedTableIds);
     var works = new ArrayList<>(change.works());
     works.forEach(this::classifyCopy);
-    var streamedChanges = new StreamedChanges(previous, change.view());
-    streamedChanges.checkStatement(
+    new StreamedChanges(previous, change.view()).checkStatement(
         copyIdsBySourceId.keySet().stream().filter(bufferedTableIds::contains).toList());
-    streamedChanges.checkTruncation(schemaChange.truncatedTableIds(), bufferedTableIds);
     shareAdditions(renamer);
     delta.foreignKeys().stream()
         .filter(this::needsValidation)

@@ -90,34 +90,24 @@ final class StreamedChanges {
   }
 
   /**
-   * Throws SQLSTATE 0A000 if a table in {@code truncatedTableIds} has the former name of one in
-   * {@code writtenTableIds}. The TRUNCATE would precede those writes, and a subscriber keep them.
+   * Throws SQLSTATE 0A000 if a table in {@code truncatedTableIds} has the name of another one in
+   * {@code writtenTables}. The TRUNCATE would precede those writes, and a subscriber keep them.
    */
-  void checkTruncation(List<Integer> truncatedTableIds, Set<Integer> writtenTableIds) {
+  void checkTruncation(List<Integer> truncatedTableIds, List<WrittenTable> writtenTables) {
     for (Table table : previousView.tables()) {
       if (truncatedTableIds.contains(table.id())
           && !listTruncatingIds(previousView, table).isEmpty()
-          && base.tables().stream()
+          && writtenTables.stream()
               .anyMatch(
-                  former ->
-                      former.getOid() != table.getOid()
-                          && former.namespace().equals(table.namespace())
-                          && former.name().equals(table.name())
-                          && isWritten(former, writtenTableIds))) {
+                  written ->
+                      written.oid() != table.getOid()
+                          && written.namespace().equals(table.namespace())
+                          && written.name().equals(table.name()))) {
         throw createError(
             "truncating the published table \"%s\" in a transaction that has written another table of that name"
                 .formatted(table.name()));
       }
     }
-  }
-
-  /** A TRUNCATE may have given {@code baseTable} another id. */
-  private boolean isWritten(Table baseTable, Set<Integer> writtenTableIds) {
-    return writtenTableIds.contains(baseTable.id())
-        || previousView.tables().stream()
-            .anyMatch(
-                table ->
-                    table.getOid() == baseTable.getOid() && writtenTableIds.contains(table.id()));
   }
 
   private static Map<Integer, List<Publication.Operation>> mapOperationsById(
