@@ -152,6 +152,17 @@ class StreamEventTest extends SlotTestBase {
   }
 
   @Test
+  void updateCascadeGivesNoUnchangedColumnATemporaryValue() {
+    connection.query(
+        """
+        CREATE TABLE seats (list_id int REFERENCES lists ON UPDATE CASCADE, rank int, PRIMARY KEY (list_id, rank));
+        INSERT INTO seats VALUES (1, 1), (2, 1); ALTER PUBLICATION feed SET TABLE seats""");
+    connection.query("UPDATE lists SET id = 3 - id");
+
+    assertThat(readAllChanges()).map(change -> change.decodeNewRow().values()[1]).containsOnly(1L);
+  }
+
+  @Test
   @ExpectedFailure("the temporary key of an exchange of references has no parent")
   void temporaryKeyOfAForeignKeyColumnHasAParent() {
     createSeats("UNIQUE (list_id)");

@@ -166,8 +166,9 @@ public final class StatementStage {
     writtenTableIds.addAll(bufferedTableIds);
     var works = new ArrayList<>(change.works());
     works.forEach(this::classifyCopy);
-    new StreamedChanges(previous, change.view()).checkStatement(
-        copyIdsBySourceId.keySet().stream().filter(bufferedTableIds::contains).toList());
+    new StreamedChanges(previous, change.view())
+        .checkStatement(
+            copyIdsBySourceId.keySet().stream().filter(bufferedTableIds::contains).toList());
     shareAdditions(renamer);
     delta.foreignKeys().stream()
         .filter(this::needsValidation)

@@ -3,7 +3,9 @@ package io.kindb.transaction.constraint;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.StrongComponents;
@@ -208,14 +210,18 @@ public final class KeyExchanges {
         unchangedColumns.add(column);
       }
     }
+    // A consumer's own cascade could move the row, which would then keep its temporary value.
+    if (foreignKeyColumns.isEmpty()
+        || foreignKeyColumns.stream().anyMatch(column -> hasUpdateCascade(table, column))) {
+      unchangedColumns.clear();
+    }
     // A random value would violate a foreign key, so it comes last.
     for (Candidates candidates :
         List.of(
             new Candidates(plainColumns, 1),
             new Candidates(foreignKeyColumns, 1),
             new Candidates(plainColumns, MAX_ATTEMPT_COUNT),
-            new Candidates(
-                foreignKeyColumns.isEmpty() ? List.of() : unchangedColumns, MAX_ATTEMPT_COUNT),
+            new Candidates(unchangedColumns, MAX_ATTEMPT_COUNT),
             new Candidates(foreignKeyColumns, MAX_ATTEMPT_COUNT))) {
       RowWrite.Put put = findTemporaryRow(change, earlier, release, candidates);
       if (put != null) {
@@ -292,6 +298,15 @@ public final class KeyExchanges {
                     other.isUnique()
                         && !other.equals(index)
                         && other.getIndex().columnIds().contains(columnId));
+  }
+
+  private static boolean hasUpdateCascade(TableSchema table, Column column) {
+    return table.getParentEdges().stream()
+        .map(Edge::getForeignKey)
+        .anyMatch(
+            key ->
+                key.onUpdate() == ReferentialAction.CASCADE
+                    && key.childColumnIds().contains(column.id()));
   }
 
   private static boolean isForeignKeyColumn(TableSchema table, Column column) {
