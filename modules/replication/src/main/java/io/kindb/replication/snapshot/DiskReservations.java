@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
 import io.kindb.replication.DiskUsage;
+import io.kindb.storage.StorageSize;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -132,10 +133,12 @@ public final class DiskReservations {
     return isWalSpaceNeeded;
   }
 
+  /** Entries are written to the WAL first, and must leave the space for the flush of storage. */
   public synchronized boolean tryReserveEntries(long byteCount, DiskPriority priority) {
     entryBytes += byteCount;
-    if (hasSpace(
-        priority, /* replacedBytes= */ 0, /* minFreeBytes= */ usage.baseReserveBytes() / 8)) {
+    StorageSize size = measurement.storageSize();
+    long flushBytes = Math.max(0, size.dataBytes() - size.fileBytes()) + entryBytes;
+    if (hasSpace(priority, /* replacedBytes= */ 0, usage.baseReserveBytes() / 8 + flushBytes)) {
       return true;
     }
     entryBytes -= byteCount;
