@@ -184,6 +184,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A query with an advisory lock call always gave 40001](bugs/advisory-lock-query-always-failed.md)
 - [One query took its advisory locks out of order](bugs/advisory-locks-taken-out-of-order.md)
 - [After the alias `case`, the rest of a query string was dropped](bugs/alias-case-dropped-statements.md)
+- [ANALYZE without a table failed while an import followed](bugs/analyze-failed-while-an-import-followed.md)
 - [Samples of inserts read the same ancestors repeatedly](bugs/ancestor-samples-repeated-their-reads.md)
 - [Concurrent ancestor walks exhausted the heap](bugs/ancestor-walks-exhausted-the-heap.md)
 - [A subscriber without deletes saw two cascades out of order](bugs/archive-saw-two-cascades-out-of-order.md)
@@ -218,6 +219,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [CASE and NULLIF refused a volatile subject that is compared in several types](bugs/case-refused-a-volatile-subject.md)
 - [Catalog columns, role keywords and pipelined utility statements differed from PostgreSQL](bugs/catalog-and-utility-statements-differed.md)
 - [A returning node filled its disk and halted](bugs/catch-up-filled-the-disk.md)
+- [A catch-up left no space for its flush](bugs/catch-up-left-no-space-for-its-flush.md)
 - [Chained BETWEEN, LIKE and IN predicates were accepted](bugs/chained-predicates-were-accepted.md)
 - [Two kinds of changed index were not rebuilt](bugs/changed-index-forms-missed.md)
 - [`char 'abc'` was truncated to one character](bugs/char-literal-truncated.md)
@@ -373,8 +375,10 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The plans of functions retained old catalogs](bugs/function-plans-retained-catalogs.md)
 - [A function's rows had more values than its query has columns](bugs/function-rows-kept-hidden-columns.md)
 - [A function saw the referential actions of its statement's earlier rows](bugs/function-saw-the-actions-of-earlier-rows.md)
+- [A function that wrote its statement's table saw the earlier rows' referential actions](bugs/function-that-writes-its-table-saw-early-actions.md)
 - [The terms of large documents blocked event loops](bugs/gin-terms-blocked-event-loops.md)
 - [A role read a table on which it never had a privilege](bugs/grant-applied-to-namesake.md)
+- [GRANT and REVOKE counted as altering their table](bugs/grant-counted-as-altering-its-table.md)
 - [A GRANT refused a concurrent login](bugs/grant-refused-a-concurrent-login.md)
 - [Pipelined inserts did not keep their timeouts](bugs/grouped-inserts-changed-timeouts.md)
 - [A pipelined batch held later keys while it waited](bugs/grouped-inserts-held-later-keys.md)
@@ -398,6 +402,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An import could not resume after its source was corrected](bugs/import-could-not-resume-after-a-corrected-orphan.md)
 - [An import left orphans under a key that had become text](bugs/import-left-orphans-under-converted-keys.md)
 - [An import missed that its source was restored](bugs/import-missed-a-restored-source.md)
+- [An import orphaned rows under a converted key that was NOT VALID](bugs/import-orphaned-rows-under-a-converted-not-valid-key.md)
 - [A large source row ended the importing node](bugs/import-row-larger-than-the-heap.md)
 - [An import changed definitions without listing them](bugs/import-schema-check-was-incomplete.md)
 - [IN ran its subquery again after a lock wait](bugs/in-subquery-ran-again-after-a-wait.md)
@@ -646,6 +651,8 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The size estimates of one delete exhausted every heap](bugs/size-estimates-exhausted-every-heap.md)
 - [SKIP LOCKED returned a row that its statement could not see](bugs/skip-locked-returned-a-later-row.md)
 - [SKIP LOCKED returned rows twice under a random order](bugs/skip-locked-returned-rows-twice.md)
+- [Reading a slot's backlog exhausted the heaps](bugs/slot-backlog-exhausted-heaps.md)
+- [A slot buffered a large transaction of each partition](bugs/slot-buffered-a-large-transaction-of-each-partition.md)
 - [A slot could be invalidated far below the stated limit](bugs/slot-invalidated-below-its-limit.md)
 - [A backfill at its minimum pace might never finish](bugs/slow-backfill-never-finishes.md)
 - [A slow body never confirmed its catalog version](bugs/slow-body-never-confirmed-its-catalog.md)
@@ -674,7 +681,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An intact store of format 1 could be taken for a copy](bugs/store-of-version-1-was-taken-for-a-copy.md)
 - [A stored array beyond the digit limit cannot be printed (open)](bugs/stored-array-beyond-the-digit-limit.md)
 - [A stored chain of over 100 operators gets 54001 (open)](bugs/stored-operator-chain-exceeds-nesting.md)
+- [Two kinds of view that 0.4.0 stored changed their meaning](bugs/stored-view-changed-its-meaning.md)
 - [A stream omitted a row that its transaction had also deleted](bugs/stream-omitted-an-outbox-row.md)
+- [A stream planned a swap under the constraints at the end of its block](bugs/stream-planned-a-swap-under-later-constraints.md)
 - [A stream sent a new primary key as a delete and an insert](bugs/stream-sent-a-key-update-as-a-delete.md)
 - [A stream sent a replaced key before its children](bugs/stream-sent-a-replaced-key-before-its-children.md)
 - [A stream sent NULL for a column that the block added later](bugs/stream-sent-null-for-a-column-that-was-added-later.md)
@@ -687,6 +696,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Concurrent queries of a system relation exhausted the heap](bugs/system-relations-exhausted-the-heap.md)
 - [A table's OID changed with every rewrite and TRUNCATE](bugs/table-oid-changes-with-new-storage.md)
 - [A table swap failed a slow UPDATE that had not waited](bugs/table-swap-failed-a-slow-update.md)
+- [The temporary key of a swap had no parent](bugs/temporary-key-had-no-parent.md)
 - [A rollback erased the addition of a third voter](bugs/third-voter-forgotten.md)
 - [A CHECK that depends on the time zone stops a restore (open)](bugs/time-zone-check-stops-a-restore.md)
 - [DDL, system relations, setval and advisory locks ignored statement_timeout](bugs/timeout-ignored-by-ddl-setval-and-advisory-locks.md)
@@ -714,6 +724,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Under clock skew, a read by keys saw a write without its predecessor](bugs/uncertain-snapshot-lacks-an-earlier-write.md)
 - [An undo gave a row a parent that it never had](bugs/undo-gave-a-row-another-parent.md)
 - [An undo left references NULL that the deleting transaction had assigned](bugs/undo-lost-references-that-the-transaction-had-assigned.md)
+- [An undo lost or misdirected references that the deleting transaction had changed](bugs/undo-lost-references-to-a-parent-whose-key-was-changed.md)
 - [The undo of a migration omitted rows and references without a report](bugs/undo-of-a-migration-omitted-rows.md)
 - [An undo omitted the references that were cleared to permit a cascade](bugs/undo-omitted-references-cleared-before-a-cascade.md)
 - [An undo overwrote a later write of NULL](bugs/undo-overwrote-a-later-null.md)
