@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Accepts the log of one leader in one term. Learners use it too. */
 final class Follower {
   private static final int COMMIT_QUERY_TICKS = 6;
+  private static final int STALLED_COMMIT_PROBE_COUNT = 4;
   private static final long NO_REJOIN = Long.MAX_VALUE;
 
   private final RaftState state;
@@ -26,6 +27,10 @@ final class Follower {
   /** The first uncommitted {@link Rejoin} of this boot that the leader has sent. */
   private long rejoinIndex = NO_REJOIN;
 
+  /** An entry of the leader that was uncommitted in the last {@link #stalledProbeCount} probes. */
+  private long uncommittedIndex;
+
+  private int stalledProbeCount;
   private boolean isCatchUpPaused;
   private int stalledTicks;
   private @Nullable Configuration checkedConfiguration;
@@ -45,12 +50,23 @@ final class Follower {
     return isCatchUpPaused;
   }
 
+  /** A reachable voter may be suspect, which shows only in that the leader commits nothing. */
+  boolean isNeededForQuorum() {
+    return state.isNeededForQuorum()
+        || (stalledProbeCount >= STALLED_COMMIT_PROBE_COUNT
+            && log.getLatestConfiguration().isVoter(state.localNodeId));
+  }
+
   void handleAppend(Append append) {
     if (state.context.isDiskBacklogged()) {
       return;
     }
     state.reserveEpoch(append.reservedEpoch());
+    if (append.commitIndex() >= uncommittedIndex) {
+      stalledProbeCount = 0;
+    }
     if (!log.matchesEntry(append.previousTerm(), append.previousIndex())) {
+      countStalledProbe(append);
       rejectAppend(append);
       return;
     }
@@ -134,8 +150,15 @@ final class Follower {
     for (int i = 0; i < committedCount; i++) {
       byteCount += entries.get(i).payload().length;
     }
-    return byteCount == 0
-        || state.context.tryReserveDiskSpace(byteCount, state.isNeededForQuorum());
+    return byteCount == 0 || state.context.tryReserveDiskSpace(byteCount, isNeededForQuorum());
+  }
+
+  /** Each attempt at a catch-up begins with a probe for the leader's last entry. */
+  private void countStalledProbe(Append append) {
+    if (append.entries().isEmpty() && append.previousIndex() > append.commitIndex()) {
+      uncommittedIndex = stalledProbeCount == 0 ? append.previousIndex() : uncommittedIndex;
+      stalledProbeCount++;
+    }
   }
 
   private void declineAppend() {

@@ -129,7 +129,7 @@ public final class RaftGroup {
   }
 
   public boolean isNeededForQuorum() {
-    return state.isNeededForQuorum();
+    return follower != null ? follower.isNeededForQuorum() : state.isNeededForQuorum();
   }
 
   /** Returns whether the replica is a suspect voter that waits for no unreachable node. */

@@ -75,6 +75,23 @@ class DiskReservationTest {
   }
 
   @Test
+  void catchUpTakesTheReserveWhileAnotherVoterIsSuspect() {
+    var disks = new FiniteDiskCluster(1, 3);
+    disks.setCapacity(2, 7 * MEGABYTE);
+    disks.runFor(2_000);
+    disks.cluster.killNode(2);
+    disks.loadRows(TENANT_COUNT, 4 * MEGABYTE);
+
+    disks.cluster.crashNode(1);
+    disks.cluster.startNode(1);
+    disks.cluster.startNode(2);
+    disks.runFor(40_000);
+
+    assertThat(disks.queryCount("SELECT count(*) FROM notes"))
+        .isEqualTo(4 * MEGABYTE / FiniteDiskCluster.ROW_BYTES);
+  }
+
+  @Test
   void nodeFarBelowItsReserveReceivesTheDeletesThatItHasMissed() {
     var disks = new FiniteDiskCluster(1, 3);
     disks.disableUndo();
