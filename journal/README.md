@@ -510,6 +510,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Partial messages of thousands of sessions exhausted the direct memory](bugs/partial-messages-exhaust-direct-memory.md)
 - [`PARTITION BY` typed a repeated parameter before `ORDER BY`](bugs/partition-by-typed-a-parameter-first.md)
 - [A dump could not read its password from a pipe](bugs/password-pipe-read-twice.md)
+- [A paused catch-up blocked a rejoin](bugs/paused-catch-up-blocked-a-rejoin.md)
 - [A live client that paused before reading was reset](bugs/paused-client-is-reset.md)
 - [A dump failed when the reader of its output paused](bugs/paused-output-fails-dump.md)
 - [A peer forgot the new address of a node](bugs/peer-forgot-new-address.md)
