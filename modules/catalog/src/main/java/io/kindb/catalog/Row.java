@@ -95,7 +95,7 @@ public record Row(
   }
 
   /** Returns whether no write has assigned the column since one cleared its reference. */
-  boolean hasClearingStamp(int columnId) {
+  public boolean hasClearingStamp(int columnId) {
     return columnId < columnStamps.length
         && columnStamps[columnId] != 0
         && (columnStamps[columnId] & 1) == 0;

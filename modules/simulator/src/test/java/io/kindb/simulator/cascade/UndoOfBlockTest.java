@@ -116,16 +116,58 @@ class UndoOfBlockTest extends UndoTestBase {
     assertThat(countRows("bookmarks WHERE id = 3 AND task_code IS NULL")).isOne();
   }
 
-  @Test
-  @ExpectedFailure("a trigger's assignment of NULL to a NULL column does not change its stamp")
-  void laterNullOfATriggerIsNotOverwritten() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          NEW.project_id := NULL; RETURN NEW                                        | 1
+          SELECT id INTO NEW.project_id FROM projects WHERE false; RETURN NEW       | 1
+          copy := NEW; copy.project_id := NULL; RETURN copy                         | 1
+          OLD.project_id := NULL; RETURN OLD                                        | 1
+          NEW := ROW(NEW.id, NULL, NEW.task_code, NEW.amount); RETURN NEW           | 1
+          RETURN ROW(NEW.id, NULL::int, NEW.task_code, NEW.amount)                  | 1
+          NEW.amount := 5; RETURN NEW                                               | 1 1
+          NEW.amount := 5; RETURN coalesce(NEW, OLD)                                | 1 1
+          IF false THEN NEW.project_id := NULL; END IF; RETURN NEW                  | 1 1
+          copy := NEW; copy.amount := 5; NEW := copy; RETURN NEW                    | 1 1
+          copy := NEW; copy.project_id := NULL; RETURN NEW                          | 1 1
+          NEW.project_id := NULL; RETURN OLD                                        | 1 1
+          """)
+  void onlyAnAssignmentOfATriggerPreventsTheUndoOfAReference(String body, String expectedInvoice) {
     client.query("DELETE FROM projects WHERE id = 1");
+    createInvoiceTrigger(body);
+    client.query("UPDATE invoices SET amount = 0 WHERE id = 1; DROP TRIGGER assign ON invoices");
+    planAndUndo();
+
+    assertThat(readInvoices()).isEqualTo(expectedInvoice + ",2 2 b");
+  }
+
+  private void createInvoiceTrigger(String body) {
     client.query(
         """
-        CREATE FUNCTION clear_project() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN NEW.project_id := NULL; RETURN NEW; END';
-        CREATE TRIGGER clear_project BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION clear_project()""");
-    client.query("UPDATE invoices SET amount = 0 WHERE id = 1");
+        CREATE FUNCTION assign() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE copy record; BEGIN %s; END';
+        CREATE TRIGGER assign BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION assign()"""
+            .formatted(body));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE invoices SET amount = 0 WHERE id = 1",
+        "INSERT INTO invoices VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = 0",
+        "UPDATE invoices SET id = 1 WHERE id = 1",
+        "UPDATE payers SET id = 2"
+      })
+  void laterNullOfATriggerIsNotOverwritten(String write) {
+    client.query(
+        """
+        CREATE TABLE payers (id int PRIMARY KEY); INSERT INTO payers VALUES (1);
+        ALTER TABLE invoices ADD payer_id int REFERENCES payers ON UPDATE SET NULL""");
+    client.query("UPDATE invoices SET payer_id = 1 WHERE id = 1");
+    client.query("DELETE FROM projects WHERE id = 1");
+    createInvoiceTrigger("NEW.project_id := NULL; RETURN NEW");
+    client.query(write);
     planAndUndo();
 
     assertThat(readInvoices()).isEqualTo("1,2 2 b");

@@ -16,6 +16,7 @@ import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowToLock;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,13 @@ import org.jspecify.annotations.Nullable;
  * results are written afterwards. What would show the delay is refused.
  */
 final class ActionFirings {
-  /** What BEFORE triggers have made of a buffered {@code row}. */
-  private record Correction(TableSchema table, Row row, @Nullable Object[] values) {}
+  /**
+   * What BEFORE triggers have made of a buffered {@code row}.
+   *
+   * @param assignedColumnIds those that the triggers have assigned, even with equal values
+   */
+  private record Correction(
+      TableSchema table, Row row, @Nullable Object[] values, Set<Integer> assignedColumnIds) {}
 
   private final Frame frame;
   private final StatementRoutines routines;
@@ -54,8 +60,10 @@ final class ActionFirings {
     Correction earlier = correctionsByRow.remove(change.oldRow());
     Promise<@Nullable Object[]> values =
         Promise.of(earlier == null ? change.oldRow().values() : earlier.values);
+    var assignedColumnIds = new HashSet<>(earlier == null ? Set.of() : earlier.assignedColumnIds);
     for (ActionUpdate update : change.updates()) {
-      values = values.then(oldValues -> fireForUpdate(change, update, oldValues));
+      values =
+          values.then(oldValues -> fireForUpdate(change, update, oldValues, assignedColumnIds));
     }
     Row newRow = change.newRow();
     return values.then(
@@ -64,8 +72,11 @@ final class ActionFirings {
             checkCascadingKeys(change, lastValues);
             return fireForDelete(change.table(), lastValues);
           }
-          if (!Arrays.deepEquals(lastValues, newRow.values())) {
-            correctionsByRow.put(newRow, new Correction(change.table(), newRow, lastValues));
+          // The assignment of a reference that an earlier delete has cleared prevents its undo.
+          if (!Arrays.deepEquals(lastValues, newRow.values())
+              || assignedColumnIds.stream().anyMatch(newRow::hasClearingStamp)) {
+            correctionsByRow.put(
+                newRow, new Correction(change.table(), newRow, lastValues, assignedColumnIds));
           }
           return Promise.done();
         });
@@ -73,9 +84,13 @@ final class ActionFirings {
 
   /**
    * Yields the row's values after {@code update}, which skips a row that has lost its reference.
+   * Adds the columns that its triggers assign to {@code assignedColumnIds}.
    */
   private Promise<@Nullable Object[]> fireForUpdate(
-      ActionChange change, ActionUpdate update, @Nullable Object[] oldValues) {
+      ActionChange change,
+      ActionUpdate update,
+      @Nullable Object[] oldValues,
+      Set<Integer> assignedColumnIds) {
     if (!update.referenceColumnIds().stream()
         .allMatch(id -> Objects.deepEquals(oldValues[id], change.oldRow().values()[id]))) {
       return Promise.of(oldValues);
@@ -88,10 +103,15 @@ final class ActionFirings {
     List<Trigger> triggers =
         Trigger.selectTriggers(
             table.getTable(), Trigger.Event.UPDATE, Set.copyOf(update.assignedColumnIds()));
-    var firing = new Firing(table, triggers, Trigger.Event.UPDATE, oldValues, newValues);
+    var firing = new Firing(table, triggers, Trigger.Event.UPDATE, oldValues, newValues, Set.of());
     return fireBefore(firing)
-        .map(table.getGeneratedValues()::recomputeValues)
-        .then(values -> routines.queueAfter(firing.withResult(values)).map(_ -> values));
+        .then(
+            result -> {
+              assignedColumnIds.addAll(result.assignedColumnIds());
+              @Nullable Object[] values =
+                  table.getGeneratedValues().recomputeValues(result.getValues());
+              return routines.queueAfter(result.withValues(values)).map(_ -> values);
+            });
   }
 
   /**
@@ -128,11 +148,11 @@ final class ActionFirings {
                     .formatted(table.getTable().name()));
       }
     }
-    var firing = new Firing(table, triggers, Trigger.Event.DELETE, oldValues, null);
+    var firing = new Firing(table, triggers, Trigger.Event.DELETE, oldValues, null, Set.of());
     return fireBefore(firing).then(_ -> routines.queueAfter(firing));
   }
 
-  private Promise<@Nullable Object[]> fireBefore(Firing firing) {
+  private Promise<Firing> fireBefore(Firing firing) {
     return routines
         .fireBefore(firing)
         .map(result -> result.orElseThrow(() -> createRefusal(firing.table(), "skips a row")));
@@ -194,7 +214,8 @@ final class ActionFirings {
                             .updateRow(
                                 table,
                                 current,
-                                constraints.validateTriggeredRow(frame, current.values(), values));
+                                constraints.validateTriggeredRow(frame, current.values(), values),
+                                corrections.get(index).assignedColumnIds);
                       }
                     }));
   }

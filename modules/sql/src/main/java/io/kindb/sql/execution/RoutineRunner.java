@@ -8,6 +8,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the functions and triggers that a plan calls. */
@@ -15,15 +16,19 @@ public interface RoutineRunner {
   /**
    * The change of one row, with the triggers that it has yet to fire. The values are indexed by
    * column id, and null where the event has none.
+   *
+   * @param assignedColumnIds those that an update and its BEFORE triggers so far have assigned
    */
   record Firing(
       TableSchema table,
       List<Trigger> triggers,
       Trigger.Event event,
       @Nullable Object @Nullable [] oldValues,
-      @Nullable Object @Nullable [] newValues) {
-    public Firing withTriggers(List<Trigger> newTriggers) {
-      return new Firing(table, newTriggers, event, oldValues, newValues);
+      @Nullable Object @Nullable [] newValues,
+      Set<Integer> assignedColumnIds) {
+    /** Returns the firing of {@code laterTriggers}, which follow the write and assign nothing. */
+    public Firing withTriggers(List<Trigger> laterTriggers) {
+      return new Firing(table, laterTriggers, event, oldValues, newValues, Set.of());
     }
 
     /** Returns the row that a BEFORE trigger returns to let the change proceed. */
@@ -32,8 +37,14 @@ public interface RoutineRunner {
     }
 
     /** Returns the change that a BEFORE trigger leaves when it returns {@code values}. */
-    Firing withResult(@Nullable Object[] values) {
-      return newValues == null ? this : new Firing(table, triggers, event, oldValues, values);
+    public Firing withResult(@Nullable Object[] values, Set<Integer> columnIds) {
+      return newValues == null
+          ? this
+          : new Firing(table, triggers, event, oldValues, values, columnIds);
+    }
+
+    Firing withValues(@Nullable Object[] values) {
+      return withResult(values, assignedColumnIds);
     }
   }
 
@@ -49,10 +60,8 @@ public interface RoutineRunner {
   Promise<Optional<Object>> callFunction(
       Frame frame, RoutineCall call, @Nullable Object[] arguments);
 
-  /**
-   * Yields the row with which the change continues, or nothing if the trigger has returned NULL.
-   */
-  Promise<Optional<@Nullable Object[]>> fireTrigger(Frame frame, Firing firing, Trigger trigger);
+  /** Yields the change as the trigger leaves it, or nothing if the trigger has returned NULL. */
+  Promise<Optional<Firing>> fireTrigger(Frame frame, Firing firing, Trigger trigger);
 
   /** Yields whether the WHEN condition of {@code trigger}, which must have one, holds now. */
   Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger);

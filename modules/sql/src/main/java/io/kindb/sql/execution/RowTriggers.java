@@ -125,7 +125,7 @@ final class RowTriggers {
       Trigger.Event event,
       @Nullable Object @Nullable [] oldValues,
       @Nullable Object @Nullable [] newValues) {
-    return new Firing(table, getTriggers(event), event, oldValues, newValues);
+    return new Firing(table, getTriggers(event), event, oldValues, newValues, Set.of());
   }
 
   /** Yields the validated row to insert, unless a trigger skips it. */
@@ -133,7 +133,8 @@ final class RowTriggers {
       RowConstraints constraints, @Nullable Object[] values) {
     return routines
         .fireBefore(createFiring(Trigger.Event.INSERT, null, values))
-        .then(row -> validateRow(constraints, values, row));
+        .then(result -> validateRow(constraints, values, result))
+        .map(result -> result.map(Firing::getValues));
   }
 
   /** Must follow the insert of a result of {@link #prepareInsert}. */
@@ -154,14 +155,19 @@ final class RowTriggers {
   /** Yields the new values, unless a trigger skips the row. */
   Promise<Optional<@Nullable Object[]>> updateRow(
       RowConstraints constraints, Row row, @Nullable Object[] values) {
-    Firing firing = createFiring(Trigger.Event.UPDATE, row.values(), values);
+    Firing firing =
+        createFiring(Trigger.Event.UPDATE, row.values(), values)
+            .withResult(values, constraints.assignedColumnIds());
     return writeIfPresent(
-        routines.fireBefore(firing).then(result -> validateRow(constraints, values, result)),
-        newValues -> {
-          watchKeyChanges(row.values(), newValues);
-          frame.getRowWrites().updateRow(table, row, newValues, constraints.assignedColumnIds());
-          return routines.queueAfter(firing.withResult(newValues));
-        });
+            routines.fireBefore(firing).then(result -> validateRow(constraints, values, result)),
+            result -> {
+              watchKeyChanges(row.values(), result.getValues());
+              frame
+                  .getRowWrites()
+                  .updateRow(table, row, result.getValues(), result.assignedColumnIds());
+              return routines.queueAfter(result);
+            })
+        .map(result -> result.map(Firing::getValues));
   }
 
   /** Yields whether the row was deleted. */
@@ -176,23 +182,23 @@ final class RowTriggers {
         .map(Optional::isPresent);
   }
 
-  private static Promise<Optional<@Nullable Object[]>> writeIfPresent(
-      Promise<Optional<@Nullable Object[]>> result,
-      Function<@Nullable Object[], Promise<Unit>> writer) {
+  private static <T> Promise<Optional<T>> writeIfPresent(
+      Promise<Optional<T>> result, Function<T, Promise<Unit>> writer) {
     return result.then(
         row -> row.isEmpty() ? Promise.of(row) : writer.apply(row.orElseThrow()).map(_ -> row));
   }
 
-  private Promise<Optional<@Nullable Object[]>> validateRow(
-      RowConstraints constraints,
-      @Nullable Object[] originalValues,
-      Optional<@Nullable Object[]> row) {
-    return row.isEmpty()
-        ? Promise.of(row)
-        : frame.evaluateOnce(
-            _ ->
-                Optional.of(
-                    constraints.validateTriggeredRow(frame, originalValues, row.orElseThrow())));
+  private Promise<Optional<Firing>> validateRow(
+      RowConstraints constraints, @Nullable Object[] originalValues, Optional<Firing> result) {
+    if (result.isEmpty()) {
+      return Promise.of(result);
+    }
+    Firing firing = result.orElseThrow();
+    return frame.evaluateOnce(
+        _ ->
+            Optional.of(
+                firing.withValues(
+                    constraints.validateTriggeredRow(frame, originalValues, firing.getValues()))));
   }
 
   private void watchKeyChanges(@Nullable Object[] oldValues, @Nullable Object[] newValues) {

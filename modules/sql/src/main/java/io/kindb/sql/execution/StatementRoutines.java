@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the function calls of one {@link StatementExecution}, and fires the triggers that follow
@@ -38,29 +37,29 @@ final class StatementRoutines {
     return result;
   }
 
-  /** Fires the BEFORE triggers of {@code firing}, and yields the row to write, if any. */
-  Promise<Optional<@Nullable Object[]>> fireBefore(Firing firing) {
-    Promise<Optional<@Nullable Object[]>> result = Promise.of(Optional.of(firing.getValues()));
+  /** Fires the BEFORE triggers of {@code firing}, and yields the change to write, if any. */
+  Promise<Optional<Firing>> fireBefore(Firing firing) {
+    Promise<Optional<Firing>> result = Promise.of(Optional.of(firing));
     for (Trigger trigger : firing.triggers()) {
       if (trigger.isBefore()) {
         result =
             result.then(
-                row ->
-                    row.isEmpty()
-                        ? Promise.of(row)
-                        : fireIfSelected(firing.withResult(row.orElseThrow()), trigger));
+                change ->
+                    change.isEmpty()
+                        ? Promise.of(change)
+                        : fireIfSelected(change.orElseThrow(), trigger));
       }
     }
     return result;
   }
 
-  private Promise<Optional<@Nullable Object[]>> fireIfSelected(Firing firing, Trigger trigger) {
+  private Promise<Optional<Firing>> fireIfSelected(Firing firing, Trigger trigger) {
     return testCondition(firing, trigger)
         .then(
             holds ->
                 holds
                     ? runSerially(() -> runner.fireTrigger(frame, firing, trigger))
-                    : Promise.of(Optional.of(firing.getValues())));
+                    : Promise.of(Optional.of(firing)));
   }
 
   private Promise<Boolean> testCondition(Firing firing, Trigger trigger) {

@@ -22,12 +22,17 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the SQL in one call of a {@link Program}, and assigns its results. */
 final class Evaluator {
-  /** A value with its type. */
-  record Value(SqlType type, @Nullable Object value) {}
+  /** A value with its type, and the {@link Variable#findAssignedFields} of its variable. */
+  record Value(SqlType type, @Nullable Object value, @Nullable Set<Integer> assignedFields) {
+    Value(SqlType type, @Nullable Object value) {
+      this(type, value, null);
+    }
+  }
 
   /** The type of a result's rows, with the modifiers of its fields. */
   record RowShape(SqlType type, List<ModifiedType> fieldTypes) {
@@ -112,9 +117,11 @@ final class Evaluator {
                 throw new SqlException(
                     SqlState.CARDINALITY_VIOLATION, "query returned more than one row");
               }
+              Object value = result.rows().isEmpty() ? null : result.rows().getFirst()[0];
               return new Value(
                   columns.getFirst().type(),
-                  result.rows().isEmpty() ? null : result.rows().getFirst()[0]);
+                  value,
+                  value instanceof Object[] fields ? scope.findAssignedFields(fields) : null);
             });
   }
 
@@ -150,6 +157,7 @@ final class Evaluator {
 
   Unit assignValue(Variable variable, Value value) {
     host.reserveMemory(variable.assignValue(value.type, value.value, converter));
+    variable.setAssignedFields(value.assignedFields);
     return Unit.VALUE;
   }
 

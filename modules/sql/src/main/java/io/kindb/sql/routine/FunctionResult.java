@@ -121,6 +121,7 @@ final class FunctionResult implements Interpreter.ResultSink {
           "returned row structure does not match the function's result type");
     }
     converted.assignValue(value.type(), value.value(), evaluator.converter);
+    converted.setAssignedFields(value.assignedFields());
     evaluator.host.reserveMemory(converted.getSizeBytes() + Long.BYTES);
     values.add(converted.getValue());
   }

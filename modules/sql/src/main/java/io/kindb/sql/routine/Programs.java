@@ -17,8 +17,10 @@ import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts functions, triggers and DO blocks. It belongs to one event loop. */
@@ -92,7 +94,7 @@ public final class Programs {
   }
 
   /** See {@link RoutineRunner#fireTrigger}. */
-  public Promise<Optional<@Nullable Object[]>> fireTrigger(
+  public Promise<Optional<RoutineRunner.Firing>> fireTrigger(
       RoutineRunner.Firing firing, Trigger trigger, Routine routine, StatementHost host) {
     Program program = cache.getProgram(routine);
     var scope = new VariableScope(routine.name(), program.getBody().conflict());
@@ -108,8 +110,7 @@ public final class Programs {
                     .finishProgram(hasReturned)
                     .map(
                         fields ->
-                            mergeFields(
-                                firing.table().getTable(), firing.getValues(), (Object[]) fields)));
+                            applyResult(firing, (Object[]) fields, holder.findAssignedFields())));
   }
 
   /** See {@link RoutineRunner#testCondition}. */
@@ -154,19 +155,25 @@ public final class Programs {
   }
 
   /**
-   * Returns {@code values}, which are indexed by column id, with the visible columns from {@code
-   * fields}.
+   * Returns {@code firing} with the visible columns from {@code fields}. Without {@code
+   * assignedFields}, the trigger has constructed that row, and so has assigned all of them.
    */
-  private static @Nullable Object[] mergeFields(
-      Table table, @Nullable Object[] values, @Nullable Object[] fields) {
-    @Nullable Object[] merged = values.clone();
+  private static RoutineRunner.Firing applyResult(
+      RoutineRunner.Firing firing,
+      @Nullable Object[] fields,
+      @Nullable Set<Integer> assignedFields) {
+    @Nullable Object[] values = firing.getValues().clone();
+    var assignedColumnIds = new HashSet<>(firing.assignedColumnIds());
     int fieldIndex = 0;
-    for (Column column : table.columns()) {
+    for (Column column : firing.table().getTable().columns()) {
       if (column.isVisible()) {
-        merged[column.id()] = fields[fieldIndex++];
+        if (assignedFields == null || assignedFields.contains(fieldIndex)) {
+          assignedColumnIds.add(column.id());
+        }
+        values[column.id()] = fields[fieldIndex++];
       }
     }
-    return merged;
+    return firing.withResult(values, assignedColumnIds);
   }
 
   private Evaluator createEvaluator(Program program, StatementHost host) {

@@ -9,7 +9,9 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A variable of a function. Values are never changed in place. */
@@ -34,6 +36,7 @@ final class Variable {
 
   private @Nullable Object value;
   private long sizeBytes;
+  private @Nullable Set<Integer> assignedFields;
 
   /** Without a {@code type}, it is a {@code record}. */
   Variable(String name, @Nullable ModifiedType type, @Nullable Object value) {
@@ -60,6 +63,7 @@ final class Variable {
             values == null ? null : columns.stream().map(column -> values[column.id()]).toArray());
     variable.fieldTypes = columns.stream().map(column -> ModifiedType.of(column.type())).toList();
     variable.columns = columns;
+    variable.assignedFields = values == null ? null : Set.of();
     return variable;
   }
 
@@ -154,7 +158,24 @@ final class Variable {
         value == null ? new Object[getType().getFields().size()] : ((Object[]) value).clone();
     fields[index] =
         converter.convertValue(newValue, sourceType, getFieldType(index), findFieldDomain(index));
+    if (assignedFields != null && !assignedFields.contains(index)) {
+      assignedFields = new HashSet<>(assignedFields);
+      assignedFields.add(index);
+    }
     return setValue(fields);
+  }
+
+  /**
+   * If the value is a trigger's OLD or NEW, or a copy of one, returns the indexes of the fields
+   * that the trigger has assigned, even with equal values. Returns null for any other value.
+   */
+  @Nullable Set<Integer> findAssignedFields() {
+    return assignedFields;
+  }
+
+  /** Follows {@link #assignValue}. */
+  void setAssignedFields(@Nullable Set<Integer> fieldIndexes) {
+    assignedFields = fieldIndexes;
   }
 
   int getFieldIndex(String fieldName) {

@@ -3,8 +3,10 @@ package io.kindb.sql.routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Procedure;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The variables of one block or loop, and through it those of the enclosing ones. */
@@ -12,7 +14,7 @@ public final class VariableScope {
   private final @Nullable VariableScope parent;
   private final @Nullable String label;
   private final Procedure.Conflict conflict;
-  private final Map<String, Variable> variablesByName = new HashMap<>();
+  private final Map<String, Variable> variablesByName = new LinkedHashMap<>();
 
   VariableScope(@Nullable String label, Procedure.Conflict conflict) {
     this(null, label, conflict);
@@ -51,6 +53,18 @@ public final class VariableScope {
               : null;
       if (variable != null) {
         return variable;
+      }
+    }
+    return null;
+  }
+
+  /** Returns {@link Variable#findAssignedFields} of the variable whose array is {@code fields}. */
+  @Nullable Set<Integer> findAssignedFields(@Nullable Object[] fields) {
+    for (VariableScope scope = this; scope != null; scope = scope.parent) {
+      for (Variable variable : scope.variablesByName.values()) {
+        if (Objects.equals(variable.getValue(), fields)) {
+          return variable.findAssignedFields();
+        }
       }
     }
     return null;

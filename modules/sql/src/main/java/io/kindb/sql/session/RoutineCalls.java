@@ -112,8 +112,7 @@ final class RoutineCalls implements RoutineRunner {
   }
 
   @Override
-  public Promise<Optional<@Nullable Object[]>> fireTrigger(
-      Frame frame, Firing firing, Trigger trigger) {
+  public Promise<Optional<Firing>> fireTrigger(Frame frame, Firing firing, Trigger trigger) {
     Routine routine = Routine.getRoutine(frame.getCatalog(), trigger.routineId());
     return runCall(
         frame, routine, host -> session.getPrograms().fireTrigger(firing, trigger, routine, host));
