@@ -19,9 +19,9 @@ final class CheckCommand extends SqlClientCommand {
   protected void execute() {
     int violationCount = 0;
     String incompleteReason = null;
-    try (var _ = startProgressTimer("auditing");
-        Connection connection = openConnection();
+    try (Connection connection = openConnection();
         Statement statement = connection.createStatement();
+        var _ = startProgressTimer("auditing", statement);
         ResultSet violations = statement.executeQuery("SELECT * FROM kindb.check")) {
       while (violations.next()) {
         if (violations.getString("kind").equals("unchecked_replicas")) {

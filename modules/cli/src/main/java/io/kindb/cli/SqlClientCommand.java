@@ -7,6 +7,8 @@ import io.kindb.server.process.Secret;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -64,20 +66,40 @@ abstract class SqlClientCommand extends HostCommand {
     }
   }
 
-  /** Prints that {@code activity} continues every 10 s, until the result is closed. */
-  final ExecutorService startProgressTimer(String activity) {
+  /**
+   * Prints that {@code activity} continues every 10 s, with the last notice of {@code statement},
+   * until the result is closed.
+   */
+  final ExecutorService startProgressTimer(String activity, Statement statement) {
     long startNanos = System.nanoTime();
     Runnable report =
         () ->
             printProgress(
-                "Still %s after %d s"
+                "Still %s after %d s%s"
                     .formatted(
-                        activity, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));
+                        activity,
+                        TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+                        formatLastNotice(statement)));
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     var _ =
         timer.scheduleAtFixedRate(
             report, PROGRESS_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
     return timer;
+  }
+
+  /** pgjdbc lets another thread read the notices of a running statement. */
+  private static String formatLastNotice(Statement statement) {
+    String text = "";
+    try {
+      for (SQLWarning notice = statement.getWarnings();
+          notice != null;
+          notice = notice.getNextWarning()) {
+        text = ": " + notice.getMessage();
+      }
+    } catch (SQLException exception) {
+      throw new IllegalStateException("the statement was closed before its timer", exception);
+    }
+    return text;
   }
 
   /** As in libpq, {@code require} verifies the authority if a root certificate is given. */

@@ -54,10 +54,10 @@ final class UndoCommand extends SqlClientCommand {
   }
 
   private JsonNode fetchReport() {
-    try (var _ = startProgressTimer(applies ? "undoing" : "planning");
-        Connection connection = openConnection();
+    try (Connection connection = openConnection();
         PreparedStatement statement =
-            connection.prepareStatement("SELECT kindb.undo_delete(?, ?)")) {
+            connection.prepareStatement("SELECT kindb.undo_delete(?, ?)");
+        var _ = startProgressTimer(applies ? "undoing" : "planning", statement)) {
       statement.setString(1, deleteId);
       statement.setBoolean(2, applies);
       try (ResultSet result = statement.executeQuery()) {

@@ -6,6 +6,9 @@ package io.kindb.runtime;
  * order.
  */
 public enum ClusterFeature {
+  /** The slices of an audit share a snapshot, and report their progress and an entry sketch. */
+  AUDIT_SKETCHES(6),
+
   /** Other schema changes run during a long backfill or validation. */
   BACKGROUND_JOBS(5),
 

@@ -30,10 +30,10 @@ import org.junit.jupiter.api.Test;
 
 /** Defects are planted by commits that bypass the constraint checks. */
 class AuditorTest {
-  private final TestCluster cluster =
+  final TestCluster cluster =
       new TestCluster(
           CatalogBuilder.createTracker().addIndex("workspaces", "counter", Index.Kind.UNIQUE));
-  private final TestClient client = cluster.addClient();
+  final TestClient client = cluster.addClient();
 
   @BeforeEach
   void loadRows() {
@@ -100,11 +100,11 @@ class AuditorTest {
           }
         });
     var auditor = new ClusterAuditor(client.gateway);
-    cluster.simulation.await(auditor.audit(() -> {}));
+    cluster.simulation.await(auditor.audit(() -> {}, _ -> {}));
     assertThat(secondPassIds).isEmpty();
 
     plantRow("projects", false, 12, 1);
-    cluster.simulation.await(auditor.audit(() -> {}));
+    cluster.simulation.await(auditor.audit(() -> {}, _ -> {}));
     assertThat(secondPassIds).hasSize(1);
   }
 
@@ -119,13 +119,13 @@ class AuditorTest {
         client.gateway.loop(), new Auditor(client.gateway, TestClient.EVALUATOR));
     var auditor = new ClusterAuditor(client.gateway);
 
-    assertThat(cluster.simulation.await(auditor.audit(() -> {})))
+    assertThat(cluster.simulation.await(auditor.audit(() -> {}, _ -> {})))
         .usingRecursiveComparison()
         .ignoringCollectionOrder()
         .isEqualTo(expected);
 
     cluster.getNode(3).crash();
-    assertThat(cluster.simulation.await(auditor.audit(() -> {})).findings())
+    assertThat(cluster.simulation.await(auditor.audit(() -> {}, _ -> {})).findings())
         .containsExactlyInAnyOrderElementsOf(expected.findings())
         .hasSizeGreaterThan(20);
   }
@@ -179,7 +179,7 @@ class AuditorTest {
     assertThat(report.getValue().uncheckedReplicaCount()).isZero();
   }
 
-  private void plantRow(String tableName, boolean withEntries, Integer... values) {
+  void plantRow(String tableName, boolean withEntries, Integer... values) {
     TableSchema table = cluster.getSchema().findTable(tableName);
     Row row = table.createRow(Statements.toValues(values), 1);
     var request = new CommitRequest(FenceTag.forTransaction(1));
@@ -191,13 +191,13 @@ class AuditorTest {
     commitRequest(request);
   }
 
-  private static void addEntries(CommitRequest request, TableSchema table, Row row) {
+  static void addEntries(CommitRequest request, TableSchema table, Row row) {
     table
         .getIndexes()
         .forEach(index -> request.addWrite(new Write.PutEntry(index.computeEntryKey(row))));
   }
 
-  private void commitRequest(CommitRequest request) {
+  void commitRequest(CommitRequest request) {
     Committer committer = client.gateway.committer();
     assertThat(cluster.simulation.await(committer.commit(request, committer.createTransactionId())))
         .isInstanceOf(CommitOutcome.Committed.class);

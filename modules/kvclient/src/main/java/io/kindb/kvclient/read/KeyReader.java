@@ -472,6 +472,11 @@ public final class KeyReader {
         time -> new PartitionRequest.ScanTombstones(fence.getTag(), time, startKey, limit));
   }
 
+  /** Keeps the rounds of long reads at their full size, for a caller that paces them itself. */
+  public void disableYielding() {
+    getWindow().disableYielding();
+  }
+
   /** Makes later scans of all partitions read only {@code partitionIds}. */
   public void restrictScans(List<Integer> partitionIds) {
     scannedPartitionIds = partitionIds;

@@ -38,12 +38,17 @@ final class ReadWindow {
 
   private final KeyReader reader;
   private final EventLoop loop;
+  private boolean isYieldingEnabled = true;
   private long readRowCount;
   private int expectedRowBytes = INITIAL_ROW_BYTES;
 
   ReadWindow(KeyReader reader, EventLoop loop) {
     this.reader = reader;
     this.loop = loop;
+  }
+
+  void disableYielding() {
+    isYieldingEnabled = false;
   }
 
   /** Returns the size of a round that would be of use for {@code desiredBytes}. */
@@ -75,14 +80,18 @@ final class ReadWindow {
 
   /** Returns how many of {@code desiredCount} keys one page of a partition may have now. */
   int limitPageSize(int desiredCount) {
-    return loop.getScheduler().getLongReads().isContended()
+    return isContended()
         ? Math.min(
             desiredCount, YIELDING_PAGE_SIZE * loop.getScheduler().getLongReads().getRoundScale())
         : desiredCount;
   }
 
   private boolean mustYield() {
-    return readRowCount > MAX_SHORT_ROW_COUNT && loop.getScheduler().getLongReads().isContended();
+    return readRowCount > MAX_SHORT_ROW_COUNT && isContended();
+  }
+
+  private boolean isContended() {
+    return isYieldingEnabled && loop.getScheduler().getLongReads().isContended();
   }
 
   private <T> Promise<T> runReserved(long byteCount, Supplier<Promise<T>> round) {

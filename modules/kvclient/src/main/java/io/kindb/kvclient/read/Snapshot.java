@@ -118,6 +118,18 @@ public final class Snapshot {
     return sharePin().map(_ -> Unit.VALUE);
   }
 
+  /** Requires this snapshot to be pinned, under {@code catalogVersion}. */
+  public PinLocations getPinLocations(long catalogVersion) {
+    return requireNonNull(pin).getLocations(catalogVersion);
+  }
+
+  /** Makes this new snapshot read a pin that another one renews and releases. It sends nothing. */
+  public void borrowPin(PinLocations locations) {
+    timestamp = locations.timestamp();
+    pin = SnapshotPin.borrowPin(gateway, locations);
+    pin.addOwner(this);
+  }
+
   private boolean isSettled() {
     return timestamp != 0 && timestamp == settledTimestamp;
   }

@@ -51,6 +51,26 @@ final class SnapshotPin {
     timer = gateway.loop().schedule(PIN_DELAY_MILLIS, this::acquire);
   }
 
+  static SnapshotPin borrowPin(Gateway gateway, PinLocations locations) {
+    int[] holderIds = locations.nodeIds();
+    var pin =
+        new SnapshotPin(
+            gateway,
+            locations.timestamp(),
+            holderIds.length - 1,
+            /* includesTombstones= */ false,
+            locations.pinId());
+    System.arraycopy(holderIds, 0, pin.nodeIds, 0, holderIds.length);
+    pin.timer.cancel();
+    pin.acquisition = Promise.done();
+    pin.shared = true;
+    return pin;
+  }
+
+  PinLocations getLocations(long catalogVersion) {
+    return new PinLocations(timestamp, pinId, catalogVersion, nodeIds.clone());
+  }
+
   ReadTime getReadTime() {
     return new ReadTime.Pinned(pinId);
   }

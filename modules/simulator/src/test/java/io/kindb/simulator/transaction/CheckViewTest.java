@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.NetworkConditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +42,25 @@ class CheckViewTest {
     }
 
     assertThat(connection.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  @Test
+  void longCheckSendsItsProgress() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, 512);
+    SimulatedConnection connection = cluster.connect(0);
+    connection.query("CREATE TABLE files (id int PRIMARY KEY)");
+    connection.query("INSERT INTO files SELECT generate_series(1, 1000)");
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setConditions(new NetworkConditions(40_000, 40_000, 0, 0, 0, 0));
+
+    SqlResult result = connection.awaitResult("SELECT * FROM kindb.check").requireSuccess();
+
+    assertThat(result.rows()).isEmpty();
+    assertThat(result.notices().getFirst().toString())
+        .containsPattern(
+            "read 1000 rows and 512 of 512 partitions, and compared the replicas of [1-4]\\d\\d");
   }
 
   @Test

@@ -85,6 +85,9 @@ public interface EvaluationContext {
   /** Warns the client, if there is one. */
   default void sendWarning(SqlException warning) {}
 
+  /** Sends a NOTICE to the client at once, if there is one. */
+  default void sendNotice(String message) {}
+
   /** Reports that a function processes about {@code characterCount} characters. */
   default void recordWork(long characterCount) {}
 

@@ -49,6 +49,8 @@ public interface SessionContext extends SessionInputs {
 
   void sendWarning(SqlException warning);
 
+  void sendNotice(String message);
+
   SessionActivity getActivity();
 
   SessionSequences getSequenceValues();

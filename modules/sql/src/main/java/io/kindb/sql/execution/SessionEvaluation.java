@@ -121,6 +121,11 @@ public class SessionEvaluation implements EvaluationContext {
   }
 
   @Override
+  public void sendNotice(String message) {
+    session.sendNotice(message);
+  }
+
+  @Override
   public void changeSetting(String name, @Nullable String value, boolean isLocal) {
     session.changeSetting(name, value, isLocal);
   }

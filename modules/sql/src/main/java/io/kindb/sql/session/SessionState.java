@@ -519,6 +519,12 @@ final class SessionState implements SessionContext {
   }
 
   @Override
+  public void sendNotice(String message) {
+    sendNotice(
+        SessionClient.Severity.NOTICE, new SqlException(SqlState.SUCCESSFUL_COMPLETION, message));
+  }
+
+  @Override
   public SessionSequences getSequenceValues() {
     return sequenceValues;
   }

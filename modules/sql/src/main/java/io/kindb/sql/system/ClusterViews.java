@@ -137,7 +137,10 @@ final class ClusterViews {
             Namespace.KINDB,
             "check",
             (sources, context) ->
-                sources.auditor().apply(context::throwIfCancelled).map(ClusterViews::listCheckRows))
+                sources
+                    .auditor()
+                    .apply(context::throwIfCancelled, context::sendNotice)
+                    .map(ClusterViews::listCheckRows))
         .addColumn("kind", TEXT, finding -> finding.kind().name().toLowerCase(Locale.ROOT))
         .addColumn("table_name", TEXT, Finding::tableName)
         .addColumn("constraint_name", TEXT, Finding::constraintName)

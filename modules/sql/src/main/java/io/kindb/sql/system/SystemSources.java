@@ -11,6 +11,8 @@ import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.undo.DeleteHistory;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -18,7 +20,8 @@ import java.util.function.Supplier;
 /**
  * Where system relations obtain what the catalog does not hold. It belongs to one event loop.
  *
- * @param auditor takes a check that throws once the statement is cancelled
+ * @param auditor takes a check that throws once the statement is cancelled, and a listener for its
+ *     progress
  * @param sizeEstimator yields, for the id of a table, the bytes of it and of each index by their
  *     ids
  * @param settingNames the session parameters that {@code pg_settings} lists
@@ -26,7 +29,7 @@ import java.util.function.Supplier;
 public record SystemSources(
     ClusterInspector inspector,
     Supplier<Promise<List<RunningCascade>>> cascadeLister,
-    Function<Runnable, Promise<AuditReport>> auditor,
+    BiFunction<Runnable, Consumer<String>, Promise<AuditReport>> auditor,
     Function<Sequence, Promise<SequenceCounter>> sequenceReader,
     ActivitySource activity,
     IntFunction<Promise<Map<Integer, Long>>> sizeEstimator,

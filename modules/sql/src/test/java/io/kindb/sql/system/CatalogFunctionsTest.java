@@ -104,7 +104,7 @@ class CatalogFunctionsTest {
         new SystemSources(
             new IdleInspector(),
             () -> Promise.of(List.of()),
-            _ -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
+            (_, _) -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
             _ -> Promise.of(new SequenceCounter(1, true, 0)),
             new IdleActivity(),
             _ -> Promise.of(Map.of()),

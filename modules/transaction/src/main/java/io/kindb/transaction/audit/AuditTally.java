@@ -9,13 +9,19 @@ final class AuditTally {
 
   private final List<Finding> findings = new ArrayList<>();
   private long findingCount;
-  final EntryDigest digest;
+  EntryDigest digest;
   long rowCount;
   long referenceCount;
   int uncheckedReplicaCount;
+  int scannedPartitionCount;
+  int comparedPartitionCount;
 
-  AuditTally(int partitionCount) {
-    digest = EntryDigest.createEmpty(partitionCount);
+  AuditTally(int partitionCount, boolean hasSketch) {
+    digest = EntryDigest.createEmpty(partitionCount, hasSketch);
+  }
+
+  AuditProgress getProgress() {
+    return new AuditProgress(rowCount, scannedPartitionCount, comparedPartitionCount);
   }
 
   void addFinding(Finding finding) {
@@ -33,7 +39,7 @@ final class AuditTally {
   void addResult(SliceResult result) {
     AuditReport report = result.report();
     addFindings(report);
-    digest.addDigest(result.digest());
+    digest = digest.addDigest(result.digest());
     rowCount += report.rowCount();
     referenceCount += report.referenceCount();
     uncheckedReplicaCount += report.uncheckedReplicaCount();

@@ -2,9 +2,11 @@ package io.kindb.transaction.audit;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.read.PinLocations;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.codec.RecordCodec;
 import io.kindb.transaction.Cancellation;
 import java.util.HashMap;
@@ -26,15 +28,25 @@ public final class AuditWorker {
 
   private static final long ABANDON_TIMEOUT_MILLIS = 15_000;
 
-  /** Some partitions of one {@link AuditPass}. */
-  public record Slice(long id, List<Integer> partitionIds, @Nullable EntryDigest mismatches) {}
+  /** Some partitions of one {@link AuditPass}. Without a {@code snapshot}, it pins its own. */
+  public record Slice(
+      long id,
+      List<Integer> partitionIds,
+      @Nullable EntryDigest mismatches,
+      @Since(6) @Nullable PinLocations snapshot) {}
 
-  /** Both components are null while the slice is running. */
-  public record Status(@Nullable SliceResult result, @Nullable String error) {}
+  /**
+   * {@code result} and {@code error} are null while the slice is running. Only one that was given a
+   * snapshot has a {@code progress}.
+   */
+  public record Status(
+      @Nullable SliceResult result,
+      @Nullable String error,
+      @Since(6) @Nullable AuditProgress progress) {}
 
   private static final class Run {
     final Cancellation cancellation = new Cancellation();
-    Status status = new Status(null, null);
+    Status status = new Status(null, null, null);
     Promise<Status> poll = Promise.of(status);
     EventLoop.Timer abandonTimer = () -> {};
 
@@ -82,12 +94,22 @@ public final class AuditWorker {
   private Run startRun(Slice slice) {
     var run = new Run();
     auditor
-        .auditSlice(slice, run.cancellation)
+        .auditSlice(
+            slice,
+            run.cancellation,
+            progress -> {
+              if (slice.snapshot() != null) {
+                run.status = new Status(null, null, progress);
+              }
+            })
         .reportDefect(loop, "the audit of a slice")
         .onComplete(
             (result, failure) -> {
               run.status =
-                  new Status(result, failure == null ? null : String.valueOf(failure.getMessage()));
+                  new Status(
+                      result,
+                      failure == null ? null : String.valueOf(failure.getMessage()),
+                      run.status.progress());
               run.answerPoll();
             });
     return run;

@@ -30,16 +30,13 @@ record IndexAudit(
     IndexSchema index,
     List<Edge> edges,
     EntryDigest digest) {
-  /** Each entry may need a parent from the disk, and the event loop waits for those reads. */
-  private static final int ENTRIES_PER_FETCH = 256;
-
   Promise<Unit> scanEntries() {
     byte[] prefix = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, index.getIndex().id());
     KeyCursor cursor = KeyCursor.open(reader, KeyRange.forPrefix(prefix, tableId), false);
     return Promise.repeatWhile(
         () ->
             scheduler
-                .runOperation(WorkClass.AUDIT, () -> cursor.fetchKeys(ENTRIES_PER_FETCH))
+                .runOperation(WorkClass.AUDIT, () -> cursor.fetchKeys(KeyCursor.MAX_PAGE_SIZE))
                 .then(entries -> subtractEntries(entries).map(_ -> !entries.isEmpty())));
   }
 

@@ -8,10 +8,8 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,18 +38,19 @@ final class ReplicaAudit {
     this.tally = tally;
   }
 
-  Promise<Unit> run(List<Integer> partitionIds) {
-    Iterator<Integer> remainingIds = partitionIds.iterator();
-    var workers = new ArrayList<Promise<Unit>>();
-    while (workers.size() < CONCURRENT_PARTITION_COUNT) {
-      workers.add(
-          Promise.repeatWhile(
-              () ->
-                  remainingIds.hasNext()
-                      ? checkPartition(remainingIds.next(), MAX_ATTEMPT_COUNT).map(_ -> true)
-                      : Promise.of(false)));
-    }
-    return Promise.all(workers).map(_ -> Unit.VALUE);
+  /** {@code progressListener} runs after each partition. */
+  Promise<Unit> run(List<Integer> partitionIds, Runnable progressListener) {
+    return Parallel.forEach(
+        partitionIds,
+        CONCURRENT_PARTITION_COUNT,
+        partitionId ->
+            checkPartition(partitionId, MAX_ATTEMPT_COUNT)
+                .map(
+                    unit -> {
+                      tally.comparedPartitionCount++;
+                      progressListener.run();
+                      return unit;
+                    }));
   }
 
   private Promise<Unit> checkPartition(int partitionId, int remainingAttemptCount) {

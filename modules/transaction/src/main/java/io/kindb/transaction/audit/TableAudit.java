@@ -70,17 +70,8 @@ final class TableAudit {
     }
   }
 
-  /** Reads one partition at a time, since the pages of local partitions all occupy this loop. */
-  Promise<Unit> runPass(AuditWorker.Slice slice) {
-    Iterator<Integer> partitionIds = slice.partitionIds().iterator();
-    return Promise.repeatWhile(
-        () ->
-            auditPartition(partitionIds.next(), slice.mismatches())
-                .map(_ -> partitionIds.hasNext()));
-  }
-
-  private Promise<Unit> auditPartition(int partitionId, @Nullable EntryDigest mismatches) {
-    scope.keys().restrictScans(List.of(partitionId));
+  /** Checks the partition to which the scope restricts its scans. */
+  Promise<Unit> runPass(@Nullable EntryDigest mismatches) {
     if (mismatches != null) {
       return visitPages(ScanRange.forTable(table), rows -> checkMismatchedRows(rows, mismatches));
     }
@@ -160,7 +151,20 @@ final class TableAudit {
   }
 
   private Promise<Unit> checkMismatchedRows(List<Row> page, EntryDigest mismatches) {
-    List<Row> rows = page.stream().filter(row -> mismatches.hasMismatchAtRow(row.key())).toList();
+    var rows = new ArrayList<Row>();
+    return visitEntries(
+            publicIndexes,
+            page.stream().filter(row -> mismatches.hasMismatchAtRow(row.key())).toList(),
+            (entryKey, row) -> {
+              if (mismatches.mayLackEntry(entryKey)
+                  && (rows.isEmpty() || !Arrays.equals(rows.getLast().key(), row.key()))) {
+                rows.add(row);
+              }
+            })
+        .then(_ -> checkRows(rows));
+  }
+
+  private Promise<Unit> checkRows(List<Row> rows) {
     return Promise.all(
             List.of(
                 Parallel.forEach(digestedEdges, edge -> checkReferences(edge, rows)),
