@@ -124,6 +124,9 @@ public enum ClusterFeature {
   /** A commit logs each statement's changes of its published rows, besides its net effect. */
   ROW_EVENTS(6),
 
+  /** One call carries requests to all partitions of a node, which paces the steps among them. */
+  REQUEST_BATCHES(6),
+
   /** A page of row changes can end before a large log entry. */
   ENTRY_LIMIT_OF_PAGES(6),
 
