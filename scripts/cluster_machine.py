@@ -50,12 +50,13 @@ class Machine:
         self.data_directory: Path = options.data_dir / options.scenario / options.host
         self.data_directory.mkdir(parents=True)
         self.processes: list[subprocess.Popen[bytes]] = []
+        self.node_process_ids: list[int] = []
         self.barrier = MachineBarrier((options.controller, options.port + BARRIER_PORT_OFFSET), self.is_controller,
                                       1 + len(options.servers) + len(options.generators))
         self.barrier.wait_for_all()
         if not self.is_controller:
             start_monitor(options.host, options.servers, options.port + ECHO_PORT_OFFSET, options.interface,
-                          self.directory)
+                          self.directory, self.node_process_ids.copy)
 
     def close(self) -> None:
         for process in self.processes:
@@ -98,6 +99,7 @@ class Machine:
                     cluster.launcher, "node", "--data-dir", self.data_directory / name, "--advertise", host,
                     "--port", port, "--zone", ZONES[index % len(ZONES)],
                     "--join", cluster.format_hosts(len(self.options.servers)), *cluster.node_arguments])
+                self.node_process_ids.append(cluster.processes_by_index[index].pid)
 
     def kill_nodes(self, cluster: Cluster, node_indexes: Iterable[int]) -> None:
         """Servers: kills their nodes among `node_indexes`."""

@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
+BUCKET_RATIO = 2 ** 0.25
+
 Histogram = Counter[float]
 Timeline = dict[int, dict[str, Histogram]]
 
@@ -37,3 +39,11 @@ def compute_percentile(histogram: Histogram, percent: float) -> float:
         if remaining_count <= 0:
             return upper_bound
     return float("nan")
+
+
+def interpolate_percentile(histogram: Histogram, percent: float) -> float:
+    """Assumes that the latencies in a bucket are distributed evenly on a logarithmic scale."""
+    upper_bound = compute_percentile(histogram, percent)
+    excess_count = (sum(count for bound, count in histogram.items() if bound <= upper_bound)
+                    - histogram.total() * percent / 100)
+    return upper_bound / BUCKET_RATIO ** (excess_count / histogram[upper_bound])
