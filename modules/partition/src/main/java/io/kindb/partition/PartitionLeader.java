@@ -176,7 +176,7 @@ final class PartitionLeader {
 
   private void runPeriodicWork() {
     openResponses.removeIf(Promise::isDone);
-    leadership.history.handleTick();
+    reads.handleTick();
     leadership.movedKeys.removeExpiredKeys(leadership.getMonotonicMillis());
     leadership.exclusiveWrites.removeExpiredKeys(leadership.getMonotonicMillis());
     participant.handleTick();
@@ -230,6 +230,7 @@ final class PartitionLeader {
 
   void close() {
     leadership.end();
+    reads.close();
     tombstones.close();
     participant.close();
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));

@@ -66,9 +66,9 @@ record RelationDropper(Leadership leadership, SequenceAllocator sequences) {
       return leadership.confirmResponse(PartitionResponse.DONE);
     }
     // The dropped keys have no before-images, and a pin is not fenced.
+    long timestamp = leadership.nextTimestamp();
     for (int relationId : relationIds) {
-      leadership.history.recordBulkRemoval(
-          computeRelationRange(relationId), leadership.nextTimestamp());
+      leadership.history.recordBulkRemoval(computeRelationRange(relationId), timestamp);
     }
     return leadership.replicateEffect(drop);
   }

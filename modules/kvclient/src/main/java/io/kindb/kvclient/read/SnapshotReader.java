@@ -129,12 +129,35 @@ final class SnapshotReader {
     if (pin != null && pin.getNodeId(partitionId) != Network.NO_NODE && !sender.isRestarted()) {
       return readPinned(pin, partitionId, requestFactory);
     }
-    Promise<T> response =
-        readAt(snapshot, partitionId, requestFactory.apply(snapshot.getReadTime(partitionId)));
+    PartitionRequest.Read<? extends T> request =
+        requestFactory.apply(snapshot.getReadTime(partitionId));
     return pin == null
-        ? response
-        : response.recover(
-            failure -> outliveCatalogVersion(pin, partitionId, requestFactory, failure));
+        ? readAt(snapshot, partitionId, request)
+        : readUnpinned(snapshot, pin, partitionId, request, requestFactory)
+            .recover(failure -> outliveCatalogVersion(pin, partitionId, requestFactory, failure));
+  }
+
+  /** A leader that has discarded versions of a global snapshot has retained them for its pin. */
+  private <T extends ReadResult> Promise<T> readUnpinned(
+      Snapshot target,
+      SnapshotPin pin,
+      int partitionId,
+      PartitionRequest.Read<? extends T> request,
+      Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory) {
+    int restartCount = target.getRestartCount();
+    return sender
+        .send(partitionId, request)
+        .then(
+            response -> {
+              boolean needsPin = response instanceof PartitionResponse.SnapshotUnavailable;
+              return (needsPin ? sender.interruptOnCancel(pin.acquire()) : Promise.done())
+                  .then(
+                      _ ->
+                          needsPin && pin.getNodeId(partitionId) != Network.NO_NODE
+                              ? read(partitionId, false, requestFactory)
+                              : Promise.of(
+                                  acceptResponse(target, restartCount, partitionId, request, response)));
+            });
   }
 
   /** Chooses the timestamp under a barrier at the partitions that the statement has read. */
@@ -225,14 +248,21 @@ final class SnapshotReader {
     int restartCount = target.getRestartCount();
     return sender
         .send(partitionId, request)
-        .map(
-            response -> {
-              if (target.getRestartCount() != restartCount) {
-                throw new RetryException(Reason.READ_RESTART);
-              }
-              recordResponse(target, partitionId, sender.checkFence(response));
-              return requireResult(request, response);
-            });
+        .map(response -> acceptResponse(target, restartCount, partitionId, request, response));
+  }
+
+  /** {@code restartCount} is that of {@code target} when {@code request} was sent. */
+  private <T extends ReadResult> T acceptResponse(
+      Snapshot target,
+      int restartCount,
+      int partitionId,
+      PartitionRequest.Read<? extends T> request,
+      ReadResponse response) {
+    if (target.getRestartCount() != restartCount) {
+      throw new RetryException(Reason.READ_RESTART);
+    }
+    recordResponse(target, partitionId, sender.checkFence(response));
+    return requireResult(request, response);
   }
 
   /** Throws if {@code response} restarts the attempt. */

@@ -388,26 +388,46 @@ public final class PendingMutation {
 
   /** Records the before-images, in the task that proposes the commit. */
   public void recordCommit(long commitTimestamp) {
+    int replacedCount = 0;
+    long replacedBytes = 0;
     boolean insertsRows = false;
     for (Write write : mutation.writes()) {
-      if (write instanceof Write.RemoveEntry) {
-        leadership.recordEntryRemoval(write.key(), commitTimestamp);
-      } else if (!(write instanceof Write.PutEntry)) {
-        byte[] previousValue = rowsByKey.isEmpty() ? null : rowsByKey.get(write.key());
-        if (previousValue != null) {
-          leadership.history.recordRowChange(
-              write.key(), previousValue, commitTimestamp, voteTimestamp);
-        } else {
-          insertsRows = true;
-        }
+      byte[] previousValue = findReplacedValue(write);
+      if (previousValue != null) {
+        replacedCount++;
+        replacedBytes += write.key().length + previousValue.length;
+      } else {
+        insertsRows |= !(write instanceof Write.PutEntry || write instanceof Write.RemoveEntry);
       }
     }
     if (lacksBeforeImages) {
       leadership.history.markUnreadableBefore(commitTimestamp);
+    } else if (leadership.history.admitCommit(commitTimestamp, replacedCount, replacedBytes)) {
+      recordBeforeImages(commitTimestamp);
     }
     if (insertsRows) {
       leadership.history.recordInserts(commitTimestamp, voteTimestamp);
     }
+  }
+
+  private void recordBeforeImages(long commitTimestamp) {
+    for (Write write : mutation.writes()) {
+      byte[] previousValue = findReplacedValue(write);
+      if (write instanceof Write.RemoveEntry) {
+        leadership.recordEntryRemoval(write.key(), commitTimestamp);
+      } else if (previousValue != null) {
+        leadership.history.recordRowChange(
+            write.key(), previousValue, commitTimestamp, voteTimestamp);
+      }
+    }
+  }
+
+  /** Returns null if {@code write} needs no before-image. */
+  private byte @Nullable [] findReplacedValue(Write write) {
+    if (write instanceof Write.RemoveEntry) {
+      return leadership.isLocal(write.key()) ? NO_PAYLOAD : null;
+    }
+    return write instanceof Write.PutEntry || rowsByKey.isEmpty() ? null : rowsByKey.get(write.key());
   }
 
   public void release() {

@@ -1,5 +1,6 @@
 package io.kindb.partition.read;
 
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** One committed change of a key, with the value that it replaced. */
@@ -20,8 +21,8 @@ final class Change {
 
   @Nullable Change newer;
 
-  /** The number of pinned states that contain this object. Only the event loop accesses it. */
-  int pinCount;
+  /** The number of pinned and retained states with this object. Only the event loop uses it. */
+  private int pinCount;
 
   private @Nullable Change pinnedCopy;
 
@@ -31,6 +32,28 @@ final class Change {
     this.previousValue = previousValue;
     this.commitTimestamp = commitTimestamp;
     this.voteTimestamp = voteTimestamp;
+  }
+
+  /** Counts a reference to each pinned copy, and returns the heap of those that had none. */
+  static long retainAll(Collection<Change> pinnedCopies) {
+    long byteCount = 0;
+    for (Change change : pinnedCopies) {
+      byteCount += change.pinCount++ == 0 ? change.estimateHeapBytes() : 0;
+    }
+    return byteCount;
+  }
+
+  /** Reverts {@link #retainAll}, and returns the heap of the copies that have no reference left. */
+  static long releaseAll(Collection<Change> pinnedCopies) {
+    long byteCount = 0;
+    for (Change change : pinnedCopies) {
+      byteCount += --change.pinCount == 0 ? change.estimateHeapBytes() : 0;
+    }
+    return byteCount;
+  }
+
+  private long estimateHeapBytes() {
+    return HistoryBudget.OVERHEAD_BYTES + key.length + previousValue.length;
   }
 
   /** Returns the copy that all pins share. It retains no adjacent change. */

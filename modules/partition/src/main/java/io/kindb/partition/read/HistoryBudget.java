@@ -1,5 +1,6 @@
 package io.kindb.partition.read;
 
+import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
 
 /**
@@ -9,7 +10,13 @@ public final class HistoryBudget {
   /** The size of a decoded change, apart from its key and value. */
   static final int OVERHEAD_BYTES = 160;
 
+  /** A suspension lasts at most this many retention periods. */
+  private static final int MAX_SUSPENSION_PERIOD_COUNT = 20;
+
+  private record Suspension(long startTick, Promise<?> end) {}
+
   private final ArrayDeque<ChangeGroup> queue = new ArrayDeque<>();
+  private final ArrayDeque<Suspension> suspensions = new ArrayDeque<>();
   private final long capacityBytes;
   private final long retentionTicks;
   private long usedBytes;
@@ -22,9 +29,22 @@ public final class HistoryBudget {
 
   public void advanceTick() {
     tick++;
+    suspensions.removeIf(
+        suspension ->
+            suspension.end.isDone()
+                || tick - suspension.startTick > MAX_SUSPENSION_PERIOD_COUNT * retentionTicks);
     while (!queue.isEmpty() && hasExpired(queue.getFirst().tick)) {
       evictOldest();
     }
+  }
+
+  /** Lets nothing expire that is unexpired now, until {@code end} completes. */
+  public void suspendExpiry(Promise<?> end) {
+    suspensions.add(new Suspension(tick, end));
+  }
+
+  long getRetentionTicks() {
+    return retentionTicks;
   }
 
   long getTick() {
@@ -32,7 +52,18 @@ public final class HistoryBudget {
   }
 
   boolean hasExpired(long startTick) {
-    return tick - startTick > retentionTicks;
+    long expiryTick = suspensions.isEmpty() ? tick : suspensions.getFirst().startTick;
+    return expiryTick - startTick > retentionTicks;
+  }
+
+  /** Returns whether {@code byteCount} is more than one commit may record. */
+  boolean exceedsCommitLimit(long byteCount) {
+    return byteCount > capacityBytes / 2;
+  }
+
+  /** Returns whether unexpired changes may soon be evicted, once {@code byteCount} is added. */
+  boolean isUnderPressure(long byteCount) {
+    return exceedsCommitLimit(usedBytes + byteCount);
   }
 
   /** Returns the number of retention periods that have passed. */
@@ -55,6 +86,7 @@ public final class HistoryBudget {
     group.sizeBytes += OVERHEAD_BYTES + sizeBytes;
     usedBytes += OVERHEAD_BYTES + sizeBytes;
     while (usedBytes > capacityBytes) {
+      queue.getFirst().history.prepareEviction(queue.getFirst());
       evictOldest();
     }
   }

@@ -57,8 +57,7 @@ public final class PinRegistry {
       return true;
     }
     PinnedState state = factory.get();
-    pinnedBytes += state.retainChanges();
-    if (!memory.tryResize(pinnedBytes)) {
+    if (!tryAddBytes(state.retainChanges())) {
       closeState(state);
       if (pin.statesByPartitionId.isEmpty()) {
         pinsById.remove(pinId);
@@ -135,7 +134,17 @@ public final class PinRegistry {
 
   private void closeState(PinnedState state) {
     state.close();
-    pinnedBytes -= state.releaseChanges();
+    removeBytes(state.releaseChanges());
+  }
+
+  /** Counts {@code byteCount} until {@link #removeBytes}, even if the memory is refused. */
+  boolean tryAddBytes(long byteCount) {
+    pinnedBytes += byteCount;
+    return memory.tryResize(pinnedBytes);
+  }
+
+  void removeBytes(long byteCount) {
+    pinnedBytes -= byteCount;
     memory.forceResize(pinnedBytes);
   }
 }

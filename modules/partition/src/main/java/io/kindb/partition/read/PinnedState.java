@@ -1,5 +1,6 @@
 package io.kindb.partition.read;
 
+import io.kindb.storage.StorageReader;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -19,55 +20,71 @@ public final class PinnedState implements ChangeSource {
     @Nullable PartitionResponse findRefusal(PartitionRequest.Read<?> read);
   }
 
+  /**
+   * The rows and entries of a pin.
+   *
+   * @param changes the first change of each key after the pin's timestamp
+   * @param overlayBytes the heap of {@code storage}
+   */
+  record Versions(
+      StorageReader storage,
+      NavigableMap<byte[], Change> changes,
+      List<KeySpan> unreadableRanges,
+      long overlayBytes,
+      Runnable storageCloser) {}
+
   private static final int OVERHEAD_BYTES = 200;
   private static final long MAP_ENTRY_BYTES = 40;
   private static final PendingWrites NO_PENDING_WRITES = new PendingWrites();
 
-  private final StorageSnapshot storage;
-  private final NavigableMap<byte[], Change> changes;
-
-  private final List<KeySpan> unreadableRanges;
+  private final Versions versions;
   private final long timestamp;
   private final @Nullable PinnedTombstones tombstones;
   private final RelationCheck relationCheck;
 
+  PinnedState(
+      Versions versions,
+      long timestamp,
+      @Nullable PinnedTombstones tombstones,
+      RelationCheck relationCheck) {
+    this.versions = versions;
+    this.timestamp = timestamp;
+    this.tombstones = tombstones;
+    this.relationCheck = relationCheck;
+  }
+
   /** No write that voted by {@code timestamp} may be pending. */
-  public PinnedState(
+  public static PinnedState createFromHistory(
       StorageSnapshot storage,
       VersionHistory history,
       long timestamp,
       @Nullable PinnedTombstones tombstones,
       RelationCheck relationCheck) {
-    this.relationCheck = relationCheck;
-    this.tombstones = tombstones;
-    this.storage = storage;
-    this.timestamp = timestamp;
-    changes = history.copyChangesAfter(timestamp);
-    unreadableRanges = history.findUnreadableRanges(timestamp);
+    var versions =
+        new Versions(
+            storage,
+            history.copyChangesAfter(timestamp),
+            history.findUnreadableRanges(timestamp),
+            /* overlayBytes= */ 0,
+            storage::close);
+    return new PinnedState(versions, timestamp, tombstones, relationCheck);
   }
 
-  /** Counts a reference to each before-image, and returns the heap that no other pin retains. */
+  /** Counts a reference to each before-image, and returns the heap that nothing else retains. */
   long retainChanges() {
-    changes.values().forEach(change -> change.pinCount++);
-    return estimateUnsharedBytes();
+    return estimateOwnBytes() + Change.retainAll(versions.changes.values());
   }
 
-  /** Reverts {@link #retainChanges}, and returns the heap that no other pin retains. */
+  /** Reverts {@link #retainChanges}, and returns the heap that nothing else retains. */
   long releaseChanges() {
-    long byteCount = estimateUnsharedBytes();
-    changes.values().forEach(change -> change.pinCount--);
-    return byteCount;
+    return estimateOwnBytes() + Change.releaseAll(versions.changes.values());
   }
 
-  private long estimateUnsharedBytes() {
-    long byteCount = OVERHEAD_BYTES + changes.size() * MAP_ENTRY_BYTES;
-    byteCount += tombstones == null ? 0 : tombstones.estimateHeapBytes();
-    for (Change change : changes.values()) {
-      if (change.pinCount == 1) {
-        byteCount += HistoryBudget.OVERHEAD_BYTES + change.key.length + change.previousValue.length;
-      }
-    }
-    return byteCount;
+  private long estimateOwnBytes() {
+    return OVERHEAD_BYTES
+        + versions.changes.size() * MAP_ENTRY_BYTES
+        + versions.overlayBytes
+        + (tombstones == null ? 0 : tombstones.estimateHeapBytes());
   }
 
   /** Blocks. It may be called from any thread. */
@@ -77,11 +94,11 @@ public final class PinnedState implements ChangeSource {
       return refusal;
     }
     if (tombstones != null && request instanceof PartitionRequest.ScanTombstones scan) {
-      return tombstones.readPage(scan, storage, changes);
+      return tombstones.readPage(scan);
     }
     var view =
         new SnapshotView(
-            storage, this, NO_PENDING_WRITES, timestamp, ReadTime.Snapshot.NO_UNCERTAINTY);
+            versions.storage, this, NO_PENDING_WRITES, timestamp, ReadTime.Snapshot.NO_UNCERTAINTY);
     PartitionResponse response = view.answerRead(request, _ -> false);
     return view.getOutcome() == SnapshotView.Outcome.VALID
         ? response
@@ -90,12 +107,12 @@ public final class PinnedState implements ChangeSource {
 
   @Override
   public NavigableMap<byte[], Change> getChangesAfter(long pinnedTimestamp) {
-    return changes;
+    return versions.changes;
   }
 
   @Override
   public List<KeySpan> findUnreadableRanges(long pinnedTimestamp) {
-    return unreadableRanges;
+    return versions.unreadableRanges;
   }
 
   @Override
@@ -104,6 +121,9 @@ public final class PinnedState implements ChangeSource {
   }
 
   void close() {
-    storage.close();
+    versions.storageCloser.run();
+    if (tombstones != null) {
+      tombstones.close();
+    }
   }
 }

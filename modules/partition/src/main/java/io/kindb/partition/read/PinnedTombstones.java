@@ -6,7 +6,7 @@ import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.state.SpillStore;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.MemoryReservation;
-import io.kindb.storage.StorageReader;
+import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,14 +24,28 @@ public final class PinnedTombstones {
   private static final int OVERHEAD_BYTES_PER_TOMBSTONE = 80;
 
   private final byte[] prefix;
+
+  /** Takes precedence over storage. An empty value stands for no tombstone. */
   private final NavigableMap<byte[], byte[]> heapValuesByKey = new TreeMap<>(Bytes.ORDER);
 
-  public PinnedTombstones(int partitionId, Collection<Tombstone> heapTombstones) {
+  private final StorageSnapshot storage;
+
+  public PinnedTombstones(
+      int partitionId,
+      Collection<Tombstone> heapTombstones,
+      StorageSnapshot storage,
+      VersionHistory history,
+      long timestamp) {
+    this.storage = storage;
     prefix = SpillStore.createRowPrefix(partitionId);
     for (Tombstone tombstone : heapTombstones) {
       heapValuesByKey.put(
           SpillStore.createRowKey(tombstone.rowKey()), SpillStore.encodeTombstone(tombstone));
     }
+    history
+        .copyChangesAfter(timestamp)
+        .subMap(prefix, Bytes.computePrefixEnd(prefix))
+        .forEach((key, change) -> heapValuesByKey.put(key, change.previousValue));
   }
 
   /** Returns the before-image of a new tombstone. */
@@ -47,23 +61,18 @@ public final class PinnedTombstones {
   }
 
   /** Returns a page that, apart from its last value, needs no reservation. */
-  PartitionResponse.Page readPage(
-      PartitionRequest.ScanTombstones request,
-      StorageReader storage,
-      NavigableMap<byte[], Change> changes) {
+  PartitionResponse.Page readPage(PartitionRequest.ScanTombstones request) {
     byte[] startKey = Collections.max(List.of(prefix, request.startKey()), Bytes.ORDER);
     byte[] endKey = Bytes.computePrefixEnd(prefix);
     int limit = request.limit();
     var candidateKeys = new TreeSet<byte[]>(Bytes.ORDER);
     candidateKeys.addAll(storage.scanKeys(startKey, endKey, limit));
-    for (NavigableMap<byte[], ?> source : List.of(heapValuesByKey, changes)) {
-      source.subMap(startKey, endKey).keySet().stream().limit(limit).forEach(candidateKeys::add);
-    }
+    heapValuesByKey.subMap(startKey, endKey).keySet().stream().limit(limit).forEach(candidateKeys::add);
     var keys = new ArrayList<byte[]>();
     var values = new ArrayList<byte @Nullable []>();
     long byteCount = 0;
     for (byte[] key : candidateKeys) {
-      byte[] value = readValue(key, storage, changes.get(key));
+      byte[] value = readValue(key);
       keys.add(key);
       values.add(value);
       byteCount += key.length + (value == null ? 0 : value.length);
@@ -74,11 +83,15 @@ public final class PinnedTombstones {
     return new PartitionResponse.Page(0, 0, keys, values, /* hasMore= */ false);
   }
 
-  private byte @Nullable [] readValue(byte[] key, StorageReader storage, @Nullable Change change) {
-    if (change != null) {
-      return change.previousValue.length == 0 ? null : change.previousValue;
-    }
+  void close() {
+    storage.close();
+  }
+
+  private byte @Nullable [] readValue(byte[] key) {
     byte[] heapValue = heapValuesByKey.get(key);
-    return heapValue != null ? heapValue : storage.get(key);
+    if (heapValue == null) {
+      return storage.get(key);
+    }
+    return heapValue.length == 0 ? null : heapValue;
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.partition.read;
 
+import java.util.Collection;
 import io.kindb.catalog.RowCodec;
 import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.partition.state.HistoryImage;
@@ -25,17 +26,31 @@ import org.jspecify.annotations.Nullable;
  * log. Undoing a change that is not applied yet yields the value that storage still holds.
  */
 public final class VersionHistory implements ChangeSource {
+  /** Is called while the history still has the versions that it may discard before they expire. */
+  public interface DiscardListener {
+    /**
+     * The timestamps below {@code discardedTimestamp} are about to become unreadable. No recorded
+     * change is needed from {@code endTimestamp} on, or none is discarded yet.
+     */
+    void retainVersions(long discardedTimestamp, long endTimestamp);
+  }
+
   static final KeySpan ALL_KEYS = new KeySpan(new byte[0], new byte[] {-1, -1, -1});
 
   static final byte[] ENTRY_VALUE = {};
 
+  private static final int PRESSURE_NOTICE_BYTES = 16 << 10;
+
   private final HistoryBudget budget;
   private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
+
+  /** In the order in which they were recorded. */
+  private final ArrayDeque<ChangeGroup> groups = new ArrayDeque<>(2);
 
   /** The changes that {@link #newestChanges} lacks, in the order in which they were recorded. */
   private final ArrayDeque<ChangeGroup> encodedGroups = new ArrayDeque<>(2);
 
-  private @Nullable ChangeGroup newestGroup;
+  private DiscardListener discardListener = (_, _) -> {};
   private final InsertVotes insertVotes = new InsertVotes();
 
   private final ArrayDeque<BulkRemoval> bulkRemovals = new ArrayDeque<>(0);
@@ -47,12 +62,31 @@ public final class VersionHistory implements ChangeSource {
   private long newestBulkRemovalTimestamp;
   private long insertPeriod;
 
+  /** The size of the commits under memory pressure since the listener was last told of it. */
+  private long pressureBytes;
+
   /** {@code startTimestamp} must follow every change that is already in storage. */
   public VersionHistory(HistoryBudget budget, long startTimestamp) {
     this.budget = budget;
     this.startTimestamp = startTimestamp;
     oldestReadableTimestamp = startTimestamp;
     insertPeriod = budget.getPeriod();
+  }
+
+  public void setDiscardListener(DiscardListener listener) {
+    discardListener = listener;
+  }
+
+  long getOldestReadableTimestamp() {
+    return oldestReadableTimestamp;
+  }
+
+  long getNewestTimestamp() {
+    return newestTimestamp;
+  }
+
+  long getNewestSnapshotTimestamp() {
+    return newestSnapshotTimestamp;
   }
 
   /**
@@ -77,9 +111,7 @@ public final class VersionHistory implements ChangeSource {
   public void adoptImage(HistoryImage image) {
     oldestReadableTimestamp = Math.min(startTimestamp, image.oldestReadableTimestamp());
     newestSnapshotTimestamp = image.newestSnapshotTimestamp();
-    image
-        .bulkRemovals()
-        .forEach(removal -> recordBulkRemoval(removal.range(), removal.timestamp()));
+    image.bulkRemovals().forEach(this::addBulkRemoval);
     for (BeforeImage change : image.beforeImages()) {
       addChange(
           change.key(),
@@ -128,7 +160,7 @@ public final class VersionHistory implements ChangeSource {
   }
 
   /** Records that a barrier has chosen {@code timestamp} for a snapshot. */
-  public void recordGlobalSnapshot(long timestamp) {
+  void recordGlobalSnapshot(long timestamp) {
     newestSnapshotTimestamp = Math.max(newestSnapshotTimestamp, timestamp);
   }
 
@@ -137,8 +169,28 @@ public final class VersionHistory implements ChangeSource {
     return newestSnapshotTimestamp >= oldestReadableTimestamp;
   }
 
+  /**
+   * Must precede the changes of a commit that replaces {@code keyCount} values of {@code
+   * valueBytes} in all. Returns false if they are too large to be recorded.
+   */
+  public boolean admitCommit(long commitTimestamp, int keyCount, long valueBytes) {
+    long byteCount = (long) keyCount * HistoryBudget.OVERHEAD_BYTES + valueBytes;
+    if (budget.exceedsCommitLimit(byteCount)) {
+      markUnreadableBefore(commitTimestamp);
+      return false;
+    }
+    // A state that is retained before the commit needs none of its before-images.
+    pressureBytes += budget.isUnderPressure(byteCount) ? byteCount : 0;
+    if (pressureBytes >= PRESSURE_NOTICE_BYTES) {
+      pressureBytes = 0;
+      discardListener.retainVersions(commitTimestamp, commitTimestamp);
+    }
+    return true;
+  }
+
   /** Records a change at {@code timestamp} whose before-images are not known. */
   public void markUnreadableBefore(long timestamp) {
+    discardListener.retainVersions(timestamp, timestamp);
     oldestReadableTimestamp = Math.max(oldestReadableTimestamp, timestamp);
   }
 
@@ -173,10 +225,10 @@ public final class VersionHistory implements ChangeSource {
     newestTimestamp = Math.max(newestTimestamp, commitTimestamp);
     int sizeBytes = key.length + previousValue.length;
     ChangeGroup group = encodedGroups.peekLast();
-    if (group == null || group != newestGroup || group.commitTimestamp != commitTimestamp) {
+    if (group == null || group != groups.getLast() || group.commitTimestamp != commitTimestamp) {
       group = budget.createGroup(this, commitTimestamp, newestTimestamp, startTick, sizeBytes);
       encodedGroups.add(group);
-      newestGroup = group;
+      groups.add(group);
     }
     group.addChange(key, previousValue, voteTimestamp);
     budget.retain(group, sizeBytes);
@@ -187,11 +239,27 @@ public final class VersionHistory implements ChangeSource {
     recordRowChange(entryKey, ENTRY_VALUE, timestamp, Change.NEVER_UNCERTAIN);
   }
 
-  /** Records that {@code range} was removed without before-images. */
-  public void recordBulkRemoval(KeySpan range, long timestamp) {
+  /** Records that {@code range} is about to be removed without before-images. */
+  public void recordBulkRemoval(KeySpan range, long removalTimestamp) {
+    discardListener.retainVersions(removalTimestamp, removalTimestamp);
+    addBulkRemoval(new BulkRemoval(range, removalTimestamp));
+  }
+
+  private void addBulkRemoval(BulkRemoval added) {
     bulkRemovals.removeIf(removal -> removal.timestamp() <= oldestReadableTimestamp);
-    bulkRemovals.add(new BulkRemoval(range, timestamp));
-    newestBulkRemovalTimestamp = Math.max(newestBulkRemovalTimestamp, timestamp);
+    bulkRemovals.add(added);
+    newestBulkRemovalTimestamp = Math.max(newestBulkRemovalTimestamp, added.timestamp());
+  }
+
+  List<BulkRemoval> listBulkRemovalsAfter(long timestamp) {
+    return bulkRemovals.stream().filter(removal -> removal.timestamp() > timestamp).toList();
+  }
+
+  static List<KeySpan> listRangesAfter(Collection<BulkRemoval> removals, long timestamp) {
+    return removals.stream()
+        .filter(removal -> removal.timestamp() > timestamp)
+        .map(BulkRemoval::range)
+        .toList();
   }
 
   @Override
@@ -201,10 +269,7 @@ public final class VersionHistory implements ChangeSource {
     }
     return newestBulkRemovalTimestamp <= timestamp
         ? List.of()
-        : bulkRemovals.stream()
-            .filter(removal -> removal.timestamp() > timestamp)
-            .map(BulkRemoval::range)
-            .toList();
+        : listRangesAfter(bulkRemovals, timestamp);
   }
 
   @Override
@@ -227,12 +292,30 @@ public final class VersionHistory implements ChangeSource {
     return copy;
   }
 
+  /** Returns the pinned copy of each change after {@code timestamp}, in the order of recording. */
+  List<Change> listChangesAfter(long timestamp) {
+    getChangesAfter(timestamp);
+    var changes = new ArrayList<Change>();
+    for (ChangeGroup group : groups.reversed()) {
+      if (group.maxTimestamp <= timestamp) {
+        break;
+      }
+      if (group.commitTimestamp > timestamp) {
+        group.getDecodedChanges().reversed().forEach(change -> changes.add(change.getPinnedCopy()));
+      }
+    }
+    return changes.reversed();
+  }
+
+  /** Must precede the eviction of a {@code group} that has not expired. */
+  void prepareEviction(ChangeGroup group) {
+    discardListener.retainVersions(group.commitTimestamp, newestTimestamp);
+  }
+
   /** Forgets {@code group}, which is the oldest one. */
   void evict(ChangeGroup group) {
-    markUnreadableBefore(group.commitTimestamp);
-    if (group == newestGroup) {
-      newestGroup = null;
-    }
+    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, group.commitTimestamp);
+    groups.removeFirst();
     if (!group.isDecoded()) {
       encodedGroups.removeFirst();
     }

@@ -22,7 +22,6 @@ class CascadeLimitTest extends TwoSessionTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"workspace_id, id", "id"})
-  @ExpectedFailure("a range is removed without its old rows, and a young snapshot is not pinned")
   void youngSnapshotOutlastsALargeCascade(String primaryKey) {
     createItems(primaryKey, 12_000);
     other.executeQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM workspaces");

@@ -34,6 +34,7 @@ public final class ReadHandler {
   private final CatalogFence fence;
   private final SnapshotBarriers barriers;
   private final TombstoneHistory tombstoneHistory;
+  private final PinHandler pinHandler;
   private final Predicate<byte[]> hasTombstone;
 
   public ReadHandler(Leadership leadership, ReadContext context, CatalogFence fence) {
@@ -43,6 +44,7 @@ public final class ReadHandler {
     hasTombstone = key -> leadership.state.findTombstone(key) != null;
     barriers = new SnapshotBarriers(leadership.context.loop(), leadership.nextTimestamp());
     tombstoneHistory = new TombstoneHistory(leadership);
+    pinHandler = new PinHandler(leadership, context.pins(), fence, barriers, tombstoneHistory);
   }
 
   public SnapshotBarriers getBarriers() {
@@ -52,6 +54,16 @@ public final class ReadHandler {
   /** Must precede the application of {@code effect} to the state. */
   public void recordEffect(Effect effect) {
     tombstoneHistory.recordEffect(effect);
+    pinHandler.recordEffect(effect);
+  }
+
+  public void handleTick() {
+    leadership.history.handleTick();
+    pinHandler.retainer.handleTick();
+  }
+
+  public void close() {
+    pinHandler.retainer.close();
   }
 
   Leadership getLeadership() {
@@ -130,12 +142,13 @@ public final class ReadHandler {
   private ReadTime.@Nullable Snapshot startRead(PartitionRequest.Read<?> request) {
     if (request.time() instanceof ReadTime.CloseBarrier close) {
       leadership.context.runtime().getClock().observeTimestamp(close.timestamp());
-      leadership.history.recordGlobalSnapshot(close.timestamp());
+      pinHandler.retainer.recordSnapshot(close.timestamp());
       return barriers.closeBarrier(close.id())
           ? new ReadTime.Snapshot(close.timestamp(), ReadTime.Snapshot.NO_UNCERTAINTY)
           : null;
     }
     if (request.time() instanceof ReadTime.OpenBarrier open) {
+      pinHandler.retainer.recordBarrier(open.id(), leadership.nextTimestamp());
       barriers.openBarrier(open);
       if (open.recordsTombstones()) {
         tombstoneHistory.startRecording();
@@ -156,44 +169,23 @@ public final class ReadHandler {
     int partitionId = leadership.getPartitionId();
     boolean isRepeated = context.pins().hasPin(request.pinId(), partitionId);
     leadership.context.runtime().getClock().observeTimestamp(request.timestamp());
-    return attemptRead(
+    Promise<PartitionResponse> pinned =
+        attemptRead(
             leadership.storage.openReader(),
             null,
             request.timestamp(),
             ReadTime.Snapshot.NO_UNCERTAINTY,
             false,
-            view -> pinView(request, view))
-        .map(
-            response -> {
-              if (!isRepeated && response instanceof PartitionResponse.NotLeader) {
-                context.pins().removePin(request.pinId(), partitionId);
-              }
-              return response;
-            });
-  }
-
-  private PartitionResponse pinView(PartitionRequest.Pin request, SnapshotView view) {
-    int partitionId = leadership.getPartitionId();
-    view.checkRetained();
-    view.collectBlockers(
-        Keys.createRelationPrefix(partitionId, 0), Keys.createRelationPrefix(partitionId + 1, 0));
-    Supplier<PinnedState> factory =
-        () ->
-            new PinnedState(
-                leadership.storage.createSnapshot(leadership.getPartitionId()),
-                leadership.history,
-                request.timestamp(),
-                request.includesTombstones()
-                    ? new PinnedTombstones(partitionId, leadership.state.getTombstones())
-                    : null,
-                fence.createRelationCheck());
-
-    return view.getOutcome() == SnapshotView.Outcome.VALID
-            && (!request.includesTombstones()
-                || tombstoneHistory.coversTimestamp(request.timestamp()))
-            && context.pins().addPin(request.pinId(), partitionId, factory)
-        ? new PartitionResponse.Pinned(leadership.context.runtime().getNetwork().getLocalNodeId())
-        : new PartitionResponse.SnapshotUnavailable();
+            view -> pinHandler.pinView(request, view));
+    // The pin may wait for a prepared transaction for longer than the history lasts.
+    leadership.context.historyBudget().suspendExpiry(pinned);
+    return pinned.map(
+        response -> {
+          if (!isRepeated && response instanceof PartitionResponse.NotLeader) {
+            context.pins().removePin(request.pinId(), partitionId);
+          }
+          return response;
+        });
   }
 
   /**

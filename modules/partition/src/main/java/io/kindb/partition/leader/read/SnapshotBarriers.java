@@ -45,6 +45,10 @@ public final class SnapshotBarriers {
     return !barriersById.isEmpty();
   }
 
+  boolean isOpen(TransactionId id) {
+    return barriersById.containsKey(id);
+  }
+
   public Effect.Barriers createImage() {
     return new Effect.Barriers(
         watermark, barriersById.values().stream().map(Barrier::request).toList());

@@ -1,0 +1,92 @@
+package io.kindb.simulator.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No write ends a snapshot that is not pinned yet. A node has 4 MiB for before-images. */
+class YoungSnapshotTest extends TwoClientTestBase {
+  private static final String SUM_SQL = "SELECT count(*), sum(length(body)) FROM items";
+
+  YoungSnapshotTest() {
+    super(SimulatedCluster.start(1, 3, 4));
+  }
+
+  @BeforeEach
+  void createWorkspaces() {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query(
+        """
+        CREATE TABLE workspaces (id int PRIMARY KEY);
+        INSERT INTO workspaces SELECT generate_series(1, 13)""");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id               | 8000 | 4000 | DELETE FROM workspaces
+          workspace_id, id | 8000 | 4000 | DELETE FROM workspaces
+          workspace_id, id | 500  | 9000 | UPDATE items SET body = ''
+          id               | 8000 | 1000 | DELETE FROM items
+          """)
+  void transactionAndCursorOutlastAWrite(String primaryKey, int rowBytes, int rowCount, String sql) {
+    createItems(primaryKey);
+    for (int offset = 0; offset < rowCount; offset += 500) {
+      client.query(
+          "INSERT INTO items SELECT 1, %d + generate_series(1, 500), repeat('x', %d)"
+              .formatted(offset, rowBytes));
+    }
+    List<List<Object>> expectedRows = client.query(SUM_SQL);
+    simulation.runFor(5_000);
+    SimulatedConnection cursorClient = cluster.connect(2);
+    cursorClient.query("BEGIN; DECLARE ids CURSOR FOR SELECT id FROM items");
+    otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM workspaces");
+
+    client.query(sql);
+
+    assertThat(otherClient.query(SUM_SQL)).isEqualTo(expectedRows);
+    simulation.runFor(5_000);
+    assertThat(otherClient.query(SUM_SQL)).isEqualTo(expectedRows);
+    assertThat(cursorClient.query("FETCH ALL ids")).hasSize(rowCount);
+  }
+
+  @Test
+  void scansThatOpenBesideRangeDeletionsSucceed() {
+    createItems("workspace_id, id");
+    client.query("INSERT INTO items SELECT id, generate_series(1, 1600), '' FROM workspaces");
+    var scans = new ArrayList<Promise<SqlResult>>();
+    var deletes = new ArrayList<Promise<SqlResult>>();
+    for (int id = 1; id <= 12; id++) {
+      deletes.add(cluster.connect(0).execute("DELETE FROM workspaces WHERE id = " + id));
+      for (int index = 0; index < 3; index++) {
+        scans.add(cluster.connect(index).execute("SELECT * FROM items"));
+        simulation.runFor(index);
+      }
+    }
+
+    simulation.await(Promise.all(deletes)).forEach(SqlResult::requireSuccess);
+    assertThat(simulation.await(Promise.all(scans)))
+        .allSatisfy(scan -> assertThat(scan.requireSuccess().rows()).filteredOn(row -> row.getFirst().equals(13L)).hasSize(1_600));
+  }
+
+  private void createItems(String primaryKey) {
+    client.query(
+        """
+        CREATE TABLE items (
+          workspace_id int NOT NULL REFERENCES workspaces ON DELETE CASCADE, id int, body text,
+          PRIMARY KEY (%s))"""
+            .formatted(primaryKey));
+  }
+}
