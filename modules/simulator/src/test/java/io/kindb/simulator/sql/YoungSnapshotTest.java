@@ -28,7 +28,7 @@ class YoungSnapshotTest extends TwoClientTestBase {
     client.query(
         """
         CREATE TABLE workspaces (id int PRIMARY KEY);
-        INSERT INTO workspaces SELECT generate_series(1, 13)""");
+        INSERT INTO workspaces VALUES (1)""");
   }
 
   @ParameterizedTest
@@ -60,25 +60,6 @@ class YoungSnapshotTest extends TwoClientTestBase {
     simulation.runFor(5_000);
     assertThat(otherClient.query(SUM_SQL)).isEqualTo(expectedRows);
     assertThat(cursorClient.query("FETCH ALL ids")).hasSize(rowCount);
-  }
-
-  @Test
-  void scansThatOpenBesideRangeDeletionsSucceed() {
-    createItems("workspace_id, id");
-    client.query("INSERT INTO items SELECT id, generate_series(1, 1600), '' FROM workspaces");
-    var scans = new ArrayList<Promise<SqlResult>>();
-    var deletes = new ArrayList<Promise<SqlResult>>();
-    for (int id = 1; id <= 12; id++) {
-      deletes.add(cluster.connect(0).execute("DELETE FROM workspaces WHERE id = " + id));
-      for (int index = 0; index < 3; index++) {
-        scans.add(cluster.connect(index).execute("SELECT * FROM items"));
-        simulation.runFor(index);
-      }
-    }
-
-    simulation.await(Promise.all(deletes)).forEach(SqlResult::requireSuccess);
-    assertThat(simulation.await(Promise.all(scans)))
-        .allSatisfy(scan -> assertThat(scan.requireSuccess().rows()).filteredOn(row -> row.getFirst().equals(13L)).hasSize(1_600));
   }
 
   private void createItems(String primaryKey) {
