@@ -1,5 +1,6 @@
 package io.kindb.simulator.transaction;
 
+import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
@@ -48,16 +49,21 @@ class WideRowTest extends TwoClientTestBase {
   @AfterEach
   void verifyMemoryIsReturned() {
     simulation.runFor(1_000);
-    for (MemoryClass memoryClass : MemoryClass.values()) {
-      assertThat(listBudgets())
-          .as("the reservations of %s", memoryClass)
-          .allMatch(budget -> budget.getUsage(memoryClass).reservedBytes() == 0);
-    }
+    EnumSet.complementOf(EnumSet.of(MemoryClass.SNAPSHOTS)).forEach(this::assertNoReservation);
     for (MemoryUse use : MemoryUse.values()) {
       assertThat(listBudgets())
           .as("the accounts of %s in idle sessions", use)
           .allMatch(budget -> budget.getUsage(use).reservedBytes() <= 16 << 10);
     }
+    // A leader retains a state for 3 s after the last barrier.
+    simulation.runFor(3_000);
+    assertNoReservation(MemoryClass.SNAPSHOTS);
+  }
+
+  private void assertNoReservation(MemoryClass memoryClass) {
+    assertThat(listBudgets())
+        .as("the reservations of %s", memoryClass)
+        .allMatch(budget -> budget.getUsage(memoryClass).reservedBytes() == 0);
   }
 
   @Test
