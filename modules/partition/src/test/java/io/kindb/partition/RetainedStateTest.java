@@ -185,7 +185,9 @@ class RetainedStateTest extends PartitionTestBase {
     commit(deleteRow(getParentKey(1)));
     partition.call(new PartitionRequest.Pin(PIN_ID, timestamp));
 
-    assertThat(partition.call(new PartitionRequest.GetRows(TAG, PINNED, List.of(createChild(0, 1).key()))))
+    assertThat(
+            partition.call(
+                new PartitionRequest.GetRows(TAG, PINNED, List.of(createChild(0, 1).key()))))
         .isInstanceOf(PartitionResponse.SnapshotUnavailable.class);
   }
 
@@ -245,7 +247,11 @@ class RetainedStateTest extends PartitionTestBase {
       for (int index = 0; index < page.keys().size(); index++) {
         byte[] key = page.keys().get(index);
         values.add(
-            partition.getTable(tableId).getRowCodec().decodeRow(key, page.values().get(index)).values()[1]);
+            partition
+                .getTable(tableId)
+                .getRowCodec()
+                .decodeRow(key, page.values().get(index))
+                .values()[1]);
       }
       if (!page.hasMore()) {
         return values;

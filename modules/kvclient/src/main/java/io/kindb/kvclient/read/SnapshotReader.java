@@ -156,7 +156,8 @@ final class SnapshotReader {
                           needsPin && pin.getNodeId(partitionId) != Network.NO_NODE
                               ? read(partitionId, false, requestFactory)
                               : Promise.of(
-                                  acceptResponse(target, restartCount, partitionId, request, response)));
+                                  acceptResponse(
+                                      target, restartCount, partitionId, request, response)));
             });
   }
 

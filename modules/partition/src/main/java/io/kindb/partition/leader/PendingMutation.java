@@ -427,7 +427,9 @@ public final class PendingMutation {
     if (write instanceof Write.RemoveEntry) {
       return leadership.isLocal(write.key()) ? NO_PAYLOAD : null;
     }
-    return write instanceof Write.PutEntry || rowsByKey.isEmpty() ? null : rowsByKey.get(write.key());
+    return write instanceof Write.PutEntry || rowsByKey.isEmpty()
+        ? null
+        : rowsByKey.get(write.key());
   }
 
   public void release() {

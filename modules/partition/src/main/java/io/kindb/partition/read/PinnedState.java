@@ -1,11 +1,11 @@
 package io.kindb.partition.read;
 
-import io.kindb.storage.StorageReader;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.state.Effect.KeySpan;
+import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSnapshot;
 import java.util.List;
 import java.util.NavigableMap;

@@ -67,7 +67,9 @@ public final class PinnedTombstones {
     int limit = request.limit();
     var candidateKeys = new TreeSet<byte[]>(Bytes.ORDER);
     candidateKeys.addAll(storage.scanKeys(startKey, endKey, limit));
-    heapValuesByKey.subMap(startKey, endKey).keySet().stream().limit(limit).forEach(candidateKeys::add);
+    heapValuesByKey.subMap(startKey, endKey).keySet().stream()
+        .limit(limit)
+        .forEach(candidateKeys::add);
     var keys = new ArrayList<byte[]>();
     var values = new ArrayList<byte @Nullable []>();
     long byteCount = 0;

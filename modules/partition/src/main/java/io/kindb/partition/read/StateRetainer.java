@@ -1,7 +1,8 @@
 package io.kindb.partition.read;
 
-import io.kindb.partition.protocol.TransactionId;
 import static java.util.Objects.requireNonNull;
+
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.storage.StorageSnapshot;
@@ -83,7 +84,9 @@ public final class StateRetainer implements VersionHistory.DiscardListener {
   @Override
   public void retainVersions(long discardedTimestamp, long endTimestamp) {
     long startTimestamp = Math.max(uncoveredTimestamp, history.getOldestReadableTimestamp());
-    if (startTimestamp >= discardedTimestamp || !hasSnapshotFrom(startTimestamp) || !source.canRetainState()) {
+    if (startTimestamp >= discardedTimestamp
+        || !hasSnapshotFrom(startTimestamp)
+        || !source.canRetainState()) {
       return;
     }
     var state =

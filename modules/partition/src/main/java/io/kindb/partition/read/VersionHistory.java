@@ -1,6 +1,5 @@
 package io.kindb.partition.read;
 
-import java.util.Collection;
 import io.kindb.catalog.RowCodec;
 import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.partition.state.HistoryImage;
@@ -9,6 +8,7 @@ import io.kindb.partition.state.HistoryImage.BulkRemoval;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;

@@ -2,15 +2,11 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,7 +37,8 @@ class YoungSnapshotTest extends TwoClientTestBase {
           workspace_id, id | 500  | 9000 | UPDATE items SET body = ''
           id               | 8000 | 1000 | DELETE FROM items
           """)
-  void transactionAndCursorOutlastAWrite(String primaryKey, int rowBytes, int rowCount, String sql) {
+  void transactionAndCursorOutlastAWrite(
+      String primaryKey, int rowBytes, int rowCount, String sql) {
     createItems(primaryKey);
     for (int offset = 0; offset < rowCount; offset += 500) {
       client.query(

@@ -1,6 +1,5 @@
 package io.kindb.simulator.transaction;
 
-import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
@@ -16,6 +15,7 @@ import io.kindb.simulator.cluster.TwoClientTestBase;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

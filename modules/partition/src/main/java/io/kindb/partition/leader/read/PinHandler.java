@@ -1,11 +1,11 @@
 package io.kindb.partition.leader.read;
 
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.read.PinnedState;
 import io.kindb.partition.read.PinnedTombstones;

@@ -1,6 +1,5 @@
 package io.kindb.partition.leader.read;
 
-import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.lock.LockOwner;
@@ -10,8 +9,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
-import io.kindb.partition.read.PinnedState;
-import io.kindb.partition.read.PinnedTombstones;
 import io.kindb.partition.read.SnapshotView;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
@@ -19,7 +16,6 @@ import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
