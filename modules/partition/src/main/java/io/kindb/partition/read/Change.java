@@ -53,7 +53,7 @@ final class Change {
   }
 
   private long estimateHeapBytes() {
-    return HistoryBudget.OVERHEAD_BYTES + key.length + previousValue.length;
+    return (long) HistoryBudget.OVERHEAD_BYTES + key.length + previousValue.length;
   }
 
   /** Returns the copy that all pins share. It retains no adjacent change. */
