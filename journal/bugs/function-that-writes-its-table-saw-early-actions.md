@@ -15,4 +15,4 @@ A nested index scan of a table that the actions can change reads all its buffere
 **Test.** `compatible/routines/early_actions.test`, `TriggerTest.deleteIgnoresItsCascadesBesideAFunctionThatWritesItsTable` and `nestedWriteOfARowThatAnEarlyActionChangedIsRefused`.
 Of 1,200 random statements of this kind, 1,004 had PostgreSQL's result and rows, and 165 got 0A000. The other 31 succeeded where PostgreSQL gave 23503; in the cases examined, the function had updated a child of a deleted row.
 
-**Open.** The constraints and cascades of a nested statement still see the actions: `TriggerTest.nestedInsertReferencesARowThatTheCallersCascadeDeletes`.
+The constraints and cascades of a nested statement still saw the actions, so [a later fix](nested-constraints-saw-early-actions.md) replaced this one.

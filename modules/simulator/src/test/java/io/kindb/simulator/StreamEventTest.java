@@ -40,6 +40,28 @@ class StreamEventTest extends SlotTestBase {
   }
 
   @Test
+  void nestedStatementsKeepTheOrderOfForeignKeys() {
+    connection.query(
+        """
+        CREATE TABLE folders (id int PRIMARY KEY, parent_id int REFERENCES folders ON DELETE CASCADE);
+        CREATE FUNCTION count_locked() RETURNS bigint LANGUAGE sql
+          AS 'SELECT count(*) FROM (SELECT FROM folders FOR UPDATE) locked';
+        ALTER PUBLICATION feed ADD TABLE folders""");
+    connection.query(
+        "INSERT INTO folders VALUES (2, 1), (1, NULL), (3, 2) RETURNING count_locked()");
+    connection.query("DELETE FROM folders WHERE id = 1 RETURNING count_locked()");
+
+    assertThat(readEvents())
+        .containsExactly(
+            "folders - [1, null]",
+            "folders - [2, 1]",
+            "folders - [3, 2]",
+            "folders [3, 2] -",
+            "folders [2, 1] -",
+            "folders [1, null] -");
+  }
+
+  @Test
   void rowsThatTakeTheirNeighborsKeysAreUpdatedInThatOrder() {
     connection.query("UPDATE lists SET id = id + 1");
 

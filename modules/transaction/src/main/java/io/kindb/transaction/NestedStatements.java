@@ -36,8 +36,8 @@ public interface NestedStatements {
   }
 
   /**
-   * Runs {@code body}, which sees the attempt's writes so far. Their referential actions and checks
-   * precede it only if they concern {@code affectedTableIds}. Its reads do not see those actions.
+   * Runs {@code body}, which sees the attempt's writes so far. They are buffered first if they
+   * concern {@code affectedTableIds}. Their foreign keys act only after the attempt's last write.
    *
    * @param tableIds the tables that it may access, also through its functions and triggers
    * @param affectedTableIds those that it may write, lock or check. If it both writes and has
@@ -65,7 +65,7 @@ public interface NestedStatements {
   BooleanSupplier createWriteCheck();
 
   /**
-   * No rollback may undo the attempt's writes. So they are applied first if they concern {@code
+   * No rollback may undo the attempt's writes. So they are buffered first if they concern {@code
    * tableIds}, which the statements until the savepoint's release may access or check.
    */
   Promise<Savepoint> createSavepoint(Set<Integer> tableIds);

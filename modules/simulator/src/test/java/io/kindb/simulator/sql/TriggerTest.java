@@ -282,41 +282,55 @@ class TriggerTest extends TwoClientTestBase {
     assertThat(countRows("members")).isZero();
   }
 
+  /** The second call of {@code visit} finds the children of the first row as they were. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "UPDATE follows SET target_id = 0 WHERE target_id = 3 - member_id",
-        "UPDATE follows SET target_id = target_id + 1 WHERE source_id = 3 - member_id",
+        "UPDATE follows SET target_id = target_id + 10 WHERE source_id = 3 - member_id",
         "DELETE FROM follows WHERE source_id = 3 - member_id",
         "PERFORM FROM follows WHERE source_id = 3 - member_id FOR SHARE",
-        "PERFORM FROM follows FOR UPDATE SKIP LOCKED",
-        "INSERT INTO follows VALUES (3 - member_id, 9) ON CONFLICT (source_id) DO NOTHING",
-        "INSERT INTO follows VALUES (0, 3 - member_id) ON CONFLICT (target_id) DO NOTHING",
-        "UPDATE notes SET id = id WHERE id = 3 - member_id",
-        "BEGIN DELETE FROM follows; EXCEPTION WHEN OTHERS THEN NULL; END"
+        "PERFORM FROM follows WHERE source_id = 3 - member_id FOR UPDATE SKIP LOCKED",
+        "INSERT INTO follows VALUES (3 - member_id, 9) ON CONFLICT (source_id) DO NOTHING; FOUND := NOT FOUND",
+        "INSERT INTO follows VALUES (0, 3 - member_id) ON CONFLICT (target_id) DO NOTHING; FOUND := NOT FOUND",
+        "UPDATE notes SET id = id + 10 WHERE author_id = 3 - member_id",
+        "BEGIN DELETE FROM follows; EXCEPTION WHEN OTHERS THEN FOUND := false; END"
       })
-  void nestedWriteOfARowThatAnEarlyActionChangedIsRefused(String statement) {
-    createMembers(statement);
+  void nestedWriteFindsTheChildrenOfAnEarlierRow(String statement) {
+    createMembers(statement + "; ASSERT FOUND");
 
-    assertThat(client.awaitResult("DELETE FROM members WHERE id > 0 AND visit(id)").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    client.query("DELETE FROM members WHERE id > 0 AND visit(id)");
 
-    assertThat(countRows("members WHERE visit_count = 0")).isEqualTo(3);
-    assertThat(countRows("follows WHERE source_id = target_id")).isEqualTo(2);
-    assertThat(countRows("notes WHERE author_id = id")).isEqualTo(2);
+    assertThat(client.query("SELECT id, visit_count FROM members")).hasSize(1);
+    assertThat(countRows("follows")).isZero();
+    assertThat(countRows("notes WHERE author_id IS NULL")).isEqualTo(2);
+    assertThat(client.query("SELECT * FROM kindb.check")).isEmpty();
   }
 
   @Test
-  @ExpectedFailure("the foreign keys of a nested statement see the earlier rows' actions")
   void nestedInsertReferencesARowThatTheCallersCascadeDeletes() {
     createMembers("INSERT INTO likes VALUES (3 - member_id)");
     client.query("CREATE TABLE likes (id int PRIMARY KEY REFERENCES follows ON DELETE CASCADE)");
 
     assertThat(client.awaitResult("DELETE FROM members WHERE id > 0 AND visit(id)").getSqlState())
         .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+    assertThat(countRows("likes")).isZero();
   }
 
-  /** The function {@code visit} writes {@code members}. Its second call runs {@code statement}. */
+  @Test
+  void earlyDeletesKeepTheirTombstones() {
+    createMembers("NULL");
+    client.query("INSERT INTO notes SELECT id, 1 FROM generate_series(3, 5000) id");
+
+    client.query("SET cascade_wait = 0");
+    SqlResult result = client.awaitResult("DELETE FROM members WHERE id > 0 AND visit(id)");
+
+    // Only a cascade that runs after the commit has a notice.
+    assertThat(result.requireSuccess().notices()).hasSize(1);
+    simulation.runFor(10_000);
+    assertThat(countRows("notes WHERE author_id IS NULL")).isEqualTo(5_000);
+  }
+
   private void createMembers(String statement) {
     client.query(
         """

@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * Finds the tables that nested statements may write, lock or check. Their caller's writes of those
- * must be buffered first, which runs referential actions earlier than in PostgreSQL.
+ * must be buffered first.
  */
 final class AffectedTables {
   private AffectedTables() {}
@@ -43,31 +43,12 @@ final class AffectedTables {
     }
     if (tableIds.isEmpty() || hasOtherEffects || called.volatileAccess() != Routine.Access.NONE) {
       tableIds.addAll(accessedIds);
-    } else if (plan.routines() == null && modification != null && addsNoReference(modification)) {
+    } else if (plan.routines() == null
+        && modification != null
+        && modification.kind() == TableAccess.Kind.DELETE) {
       return tableIds;
     }
     return addParentTables(tableIds, schema);
-  }
-
-  private static boolean addsNoReference(TableAccess.Modification modification) {
-    return switch (modification.kind()) {
-      case DELETE -> true;
-      case UPSERT, COMBINED -> false;
-      case UPDATE ->
-          TableAccess.listAffectedTableIds(modification).size() == 1
-              && modification.table().getParentEdges().stream()
-                  .flatMap(edge -> edge.getForeignKey().childColumnIds().stream())
-                  .noneMatch(
-                      columnId ->
-                          modification.isAssigned().test(columnId)
-                              || modification
-                                      .table()
-                                      .getTable()
-                                      .columns()
-                                      .get(columnId)
-                                      .generation()
-                                  != null);
-    };
   }
 
   private static Set<Integer> addParentTables(Set<Integer> tableIds, Schema schema) {

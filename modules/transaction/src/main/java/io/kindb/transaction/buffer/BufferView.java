@@ -30,7 +30,6 @@ final class BufferView {
   private long modificationCount;
   private long copiedRowCount;
   private @Nullable CallerWrites callerWrites;
-  private @Nullable EarlyActions earlyActions;
 
   private record ScanTarget(int tableId, @Nullable Integer indexId) {}
 
@@ -49,10 +48,6 @@ final class BufferView {
 
   void setCallerWrites(@Nullable CallerWrites callerWrites) {
     this.callerWrites = callerWrites;
-  }
-
-  void setEarlyActions(@Nullable EarlyActions earlyActions) {
-    this.earlyActions = earlyActions;
   }
 
   private @Nullable RowChange findCallerChange(byte[] key) {
@@ -125,10 +120,7 @@ final class BufferView {
 
   private NavigableMap<byte[], Row> copyRows(
       TableSchema table, @Nullable IndexSchema index, KeyRange range) {
-    boolean seesAllChanges =
-        buffer.getStatementCount() <= statementCount
-            && (earlyActions == null || !earlyActions.concernsTable(table.getId()));
-    if (seesAllChanges || range.isEmpty()) {
+    if (buffer.getStatementCount() <= statementCount || range.isEmpty()) {
       return buffer.findRows(table, index, range);
     }
     if (index == null) {
@@ -164,9 +156,7 @@ final class BufferView {
 
   private @Nullable RowChange findVisibleChange(@Nullable RowChange latest) {
     RowChange change = latest;
-    while (change != null
-        && (change.statementNumber() > statementCount
-            || (earlyActions != null && earlyActions.hidesChange(change)))) {
+    while (change != null && change.statementNumber() > statementCount) {
       change = change.previous();
     }
     return change;

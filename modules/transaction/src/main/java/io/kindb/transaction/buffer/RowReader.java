@@ -61,13 +61,6 @@ public final class RowReader {
     view.setCallerWrites(callerWrites);
   }
 
-  /**
-   * Hides {@code earlyActions} from {@link #getRows} and the cursors. It must precede all reads.
-   */
-  public void setEarlyActions(@Nullable EarlyActions earlyActions) {
-    view.setEarlyActions(earlyActions);
-  }
-
   /** Reads rows by key. The result has null for a null key and for an absent row. */
   public Promise<List<@Nullable Row>> getRows(TableSchema table, List<byte @Nullable []> rowKeys) {
     return readRows(table, rowKeys, keys::getRows);

@@ -42,7 +42,7 @@ public final class StatementChanges {
   }
 
   private void addChange(RowChange change) {
-    if (!tableIdFilter.test(change.tableId()) || isExpandedDelete(change)) {
+    if (!tableIdFilter.test(change.tableId()) || isRepeatedDelete(change)) {
       return;
     }
     if (change.statementNumber() != statementNumber) {
@@ -68,8 +68,9 @@ public final class StatementChanges {
     }
   }
 
-  /** The expansion of a cascade removes a row that an earlier change has deleted. */
-  private static boolean isExpandedDelete(RowChange change) {
-    return change.kind() == Kind.REMOVE && change.getOldRow() == null;
+  /** An expansion or a late tombstone repeats the delete of an earlier change. */
+  private static boolean isRepeatedDelete(RowChange change) {
+    return (change.kind() == Kind.REMOVE || change.kind() == Kind.DELETE)
+        && change.getOldRow() == null;
   }
 }

@@ -64,6 +64,12 @@ public final class WriteBuffer {
   /** Links the two changes of each primary-key update. A truncation leaves unreachable links. */
   private final Int2IntMap movePositionsByRemovalPosition = new Int2IntOpenHashMap(0);
 
+  /** See {@link #getActionStatement}. No number is used twice, so a truncation keeps these. */
+  private final Int2IntMap actionStatementsByNumber = new Int2IntOpenHashMap(0);
+
+  /** The position of the first change whose foreign keys have yet to act. */
+  private int firstEarlyPosition = Integer.MAX_VALUE;
+
   private Set<Integer> droppedTableIds = Set.of();
   private int liveRowCount;
   private long rowCount;
@@ -116,6 +122,39 @@ public final class WriteBuffer {
   /** Changes until the next {@link #beginStatement} are the effects of an earlier statement. */
   public void resumeStatement(int earlierNumber) {
     statementNumber = earlierNumber;
+  }
+
+  /** Leaves the foreign keys of the current statement, from {@code position} on, to a later one. */
+  public void recordEarlyChanges(int position) {
+    actionStatementsByNumber.put(statementNumber, Integer.MAX_VALUE);
+    firstEarlyPosition = Math.min(firstEarlyPosition, position);
+  }
+
+  /** Makes the current statement the {@link #getActionStatement} of the early {@code change}. */
+  public void recordLateActions(RowChange change) {
+    actionStatementsByNumber.put(change.statementNumber(), statementNumber);
+    // A nested statement ends before its caller.
+    if (change.position() == firstEarlyPosition) {
+      firstEarlyPosition = Integer.MAX_VALUE;
+    }
+  }
+
+  /** Returns whether the foreign keys of some change have yet to act. */
+  public boolean hasPendingActions() {
+    return firstEarlyPosition < log.size();
+  }
+
+  public boolean hasPendingActions(RowChange change) {
+    return getActionStatement(change) == Integer.MAX_VALUE;
+  }
+
+  /**
+   * Returns the number under which the foreign keys of {@code change} have acted and were checked.
+   * A statement that interleaves its rows with nested statements has several, and that is its last.
+   */
+  public int getActionStatement(RowChange change) {
+    return actionStatementsByNumber.getOrDefault(
+        change.statementNumber(), change.statementNumber());
   }
 
   /** Exempts the statements so far from a foreign key that the transaction adds as NOT VALID. */
@@ -400,6 +439,7 @@ public final class WriteBuffer {
   /** Undoes all changes after the first {@code size}. */
   public void truncate(int size) {
     transactionSize.setLockCount(0);
+    firstEarlyPosition = firstEarlyPosition < size ? firstEarlyPosition : Integer.MAX_VALUE;
     while (log.size() > size) {
       RowChange change = log.removeLast();
       RowChange previous = change.previous();

@@ -9,6 +9,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,14 +28,14 @@ import org.jspecify.annotations.Nullable;
  * since.
  */
 final class BlockHistory {
-  /** The history of one statement, which its net effect describes. */
-  static final BlockHistory EMPTY = new BlockHistory(List.of());
-
+  private final WriteBuffer buffer;
   private final Map<Integer, List<RowDelta>> deltasByTableId = new LinkedHashMap<>();
   private final Map<Integer, Map<byte[], List<KeySpan>>> holdersByForeignKeyId = new HashMap<>();
   private final Map<Integer, Map<byte[], List<KeySpan>>> releasesByForeignKeyId = new HashMap<>();
 
-  BlockHistory(List<RowDelta> deltas) {
+  /** {@code deltas} are empty for one statement, which its net effect describes. */
+  BlockHistory(WriteBuffer buffer, List<RowDelta> deltas) {
+    this.buffer = buffer;
     for (RowDelta delta : deltas) {
       deltasByTableId.computeIfAbsent(delta.table().getId(), _ -> new ArrayList<>()).add(delta);
     }
@@ -46,7 +47,7 @@ final class BlockHistory {
         (edge, children) -> {
           Map<byte[], List<KeySpan>> holders = getHolders(edge);
           for (RowDelta child : holders.isEmpty() ? List.<RowDelta>of() : children) {
-            for (KeySpan reference : listReferences(edge, child.change())) {
+            for (KeySpan reference : listReferences(buffer, edge, child.change())) {
               List<KeySpan> spans = holders.get(reference.key());
               if (spans != null && isOrphaned(edge, reference, spans)) {
                 throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
@@ -80,7 +81,7 @@ final class BlockHistory {
   private static boolean isBlocker(Edge edge, KeySpan reference, int statementNumber) {
     return reference.contains(statementNumber)
         || (edge.getDeleteBehavior() == DeleteBehavior.RESTRICT
-            && reference.getEnd() == statementNumber
+            && reference.end() == statementNumber
             && requireNonNull(reference.release()).cascaded());
   }
 
@@ -114,13 +115,13 @@ final class BlockHistory {
   }
 
   /** Returns the statement since which the live row of {@code change} has had its reference. */
-  static int findReferenceStart(Edge edge, @Nullable RowChange change) {
-    return change == null ? KeySpan.STORED : listReferences(edge, change).getLast().start();
+  static int findReferenceStart(WriteBuffer buffer, Edge edge, @Nullable RowChange change) {
+    return change == null ? KeySpan.STORED : listReferences(buffer, edge, change).getLast().start();
   }
 
   /** Returns the statement in which the committed row of {@code change} lost its referenced key. */
-  static int findStoredKeyRelease(Edge edge, RowChange change) {
-    return listHeldKeys(edge, change).getFirst().getEnd();
+  static int findStoredKeyRelease(WriteBuffer buffer, Edge edge, RowChange change) {
+    return listHeldKeys(buffer, edge, change).getFirst().end();
   }
 
   /**
@@ -132,7 +133,7 @@ final class BlockHistory {
       return true;
     }
     int gap = findGap(holders, Math.max(reference.start(), holders.getFirst().start()));
-    if (reference.release() == null || gap >= reference.getEnd()) {
+    if (reference.release() == null || gap >= reference.end()) {
       return false;
     }
     if (reference.start() != KeySpan.STORED && edge.allowsTransientViolations()) {
@@ -148,7 +149,7 @@ final class BlockHistory {
 
   private static DeleteBehavior findRemovalBehavior(Edge edge, List<KeySpan> holders, int gap) {
     for (KeySpan holder : holders) {
-      if (holder.getEnd() == gap) {
+      if (holder.end() == gap) {
         RowChange release = requireNonNull(holder.release());
         if (release.row() != null || release.rekeyed()) {
           return ConstraintTiming.IMMEDIATE.getUpdateBehavior(edge);
@@ -162,20 +163,28 @@ final class BlockHistory {
   private static int findGap(List<KeySpan> holders, int start) {
     int gap = start;
     for (KeySpan holder : holders) {
-      gap = holder.contains(gap) ? holder.getEnd() : gap;
+      gap = holder.contains(gap) ? holder.end() : gap;
     }
     return gap;
   }
 
-  private static List<KeySpan> listReferences(Edge edge, RowChange change) {
+  private static List<KeySpan> listReferences(WriteBuffer buffer, Edge edge, RowChange change) {
     return KeySpan.listSpans(
         change,
         row -> Edges.computeParentKey(edge, row),
-        move -> move.keptForeignKeyIds().contains(edge.getForeignKey().id()));
+        write ->
+            write.keptForeignKeyIds().contains(edge.getForeignKey().id())
+                ? KeySpan.STORED
+                : buffer.getActionStatement(write),
+        RowChange::statementNumber);
   }
 
-  private static List<KeySpan> listHeldKeys(Edge edge, RowChange change) {
-    return KeySpan.listSpans(change, row -> Edges.computeReferencedKey(edge, row));
+  private static List<KeySpan> listHeldKeys(WriteBuffer buffer, Edge edge, RowChange change) {
+    return KeySpan.listSpans(
+        change,
+        row -> Edges.computeReferencedKey(edge, row),
+        RowChange::statementNumber,
+        buffer::getActionStatement);
   }
 
   private void forEachEdge(BiConsumer<Edge, List<RowDelta>> visitor) {
@@ -191,7 +200,10 @@ final class BlockHistory {
   /** Returns the spans of the written parents by key. */
   private Map<byte[], List<KeySpan>> getHolders(Edge edge) {
     return getSpans(
-        holdersByForeignKeyId, edge, edge.getParent(), change -> listHeldKeys(edge, change));
+        holdersByForeignKeyId,
+        edge,
+        edge.getParent(),
+        change -> listHeldKeys(buffer, edge, change));
   }
 
   /** Returns the spans of the references that written children have released, by parent key. */
@@ -203,7 +215,7 @@ final class BlockHistory {
         change ->
             !KeySpan.mayRelease(change)
                 ? List.of()
-                : listReferences(edge, change).stream()
+                : listReferences(buffer, edge, change).stream()
                     .filter(span -> span.release() != null)
                     .toList());
   }

@@ -140,8 +140,7 @@ final class CascadedBlockerCheck {
                         DeleteBehavior.RESTRICT,
                         new RowPath(update.oldRow, null),
                         children.getRows(),
-                        requireNonNull(scope.buffer().findChange(update.oldRow.key()))
-                            .statementNumber()));
+                        scope.buffer().getStatementCount()));
   }
 
   private Promise<Unit> checkCascadedRows() {
@@ -189,7 +188,9 @@ final class CascadedBlockerCheck {
         requireNonNull(scope.buffer().findChange(reference.child.key())).statementNumber();
     for (Node node : AncestorGraph.listReachableNodes(List.of(parent))) {
       RowChange removal = node.getOwnRemoval();
-      if (removal != null && !removal.rekeyed() && removal.statementNumber() == statementNumber) {
+      if (removal != null
+          && !removal.rekeyed()
+          && scope.buffer().getActionStatement(removal) == statementNumber) {
         throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
       }
     }

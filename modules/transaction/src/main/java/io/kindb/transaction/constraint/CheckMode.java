@@ -2,6 +2,8 @@ package io.kindb.transaction.constraint;
 
 /** The purpose of a constraint check. */
 public enum CheckMode {
+  /** Reports only the duplicates of keys that are not deferrable, for {@link EarlyWrites}. */
+  EARLY_WRITES,
   /** Reports violations at the end of a statement in a transaction block. */
   STATEMENT,
   /** Plans a commit, and assumes without reading whatever a commit condition can verify. */

@@ -25,26 +25,29 @@ public record CheckRequest(
   }
 
   boolean isCommit() {
-    return mode != CheckMode.STATEMENT;
+    return mode == CheckMode.OPTIMISTIC_COMMIT || mode == CheckMode.VERIFIED_COMMIT;
   }
 
   boolean isOptimistic() {
     return mode == CheckMode.OPTIMISTIC_COMMIT;
   }
 
-  /** Returns whether the check of {@code edge} is left to the commit. */
+  /** Returns whether the check of {@code edge} is left to a later one. */
   boolean defersCheck(Edge edge) {
-    return !isCommit() && timing.isDeferred(edge.getForeignKey());
+    return mode == CheckMode.EARLY_WRITES
+        || (!isCommit() && timing.isDeferred(edge.getForeignKey()));
   }
 
   /**
    * Returns the UNIQUE value that {@code delta} newly takes in {@code index}, unless its check is
-   * left to the commit.
+   * left to a later one.
    */
   byte @Nullable [] findCheckedUniqueKey(IndexSchema index, RowDelta delta) {
-    return !isCommit() && timing.isDeferred(index.getIndex())
-        ? null
-        : RowConditions.computeNewUniqueKey(index, delta);
+    boolean isDeferred =
+        mode == CheckMode.EARLY_WRITES
+            ? index.getIndex().isDeferrable()
+            : !isCommit() && timing.isDeferred(index.getIndex());
+    return isDeferred ? null : RowConditions.computeNewUniqueKey(index, delta);
   }
 
   /**
@@ -58,6 +61,8 @@ public record CheckRequest(
 
   /** Returns whether references on {@code edge} refuse the removal of their parent key now. */
   boolean isBlocking(Edge edge, DeleteBehavior behavior) {
-    return behavior.isBlocking() && !(behavior == DeleteBehavior.NO_ACTION && defersCheck(edge));
+    return mode != CheckMode.EARLY_WRITES
+        && behavior.isBlocking()
+        && !(behavior == DeleteBehavior.NO_ACTION && defersCheck(edge));
   }
 }

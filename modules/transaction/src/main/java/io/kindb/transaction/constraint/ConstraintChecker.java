@@ -14,7 +14,6 @@ import io.kindb.transaction.buffer.RowDelta;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,19 +35,25 @@ public final class ConstraintChecker {
     this.scope = scope;
     this.deltas = deltas;
     history =
-        request.isCommit() && scope.buffer().hasSeveralStatements()
-            ? new BlockHistory(deltas)
-            : BlockHistory.EMPTY;
+        new BlockHistory(
+            scope.buffer(),
+            request.isCommit() && scope.buffer().hasSeveralStatements() ? deltas : List.of());
     // A probe is expensive enough to be run once, so nothing is assumed beside it.
     boolean verifies = request.isOptimistic() && hasProbeRoot();
     this.request = verifies ? request.withMode(CheckMode.VERIFIED_COMMIT) : request;
   }
 
-  public static Promise<ConstraintChecker> create(WriteScope scope, CheckRequest request) {
+  public static Promise<ConstraintChecker> create(
+      WriteScope scope, CheckRequest request, EarlyWrites early) {
     return scope
         .buffer()
         .collectDeltasInSlices(scope.schema(), request.startPosition())
-        .map(deltas -> new ConstraintChecker(scope, request, deltas));
+        .map(
+            deltas ->
+                new ConstraintChecker(
+                    scope,
+                    request,
+                    early.concatenateDeltas(scope.schema(), scope.buffer(), deltas)));
   }
 
   public List<RowDelta> getDeltas() {
@@ -110,18 +115,6 @@ public final class ConstraintChecker {
         .runPass(deltas, locks::addDelta)
         .then(_ -> locks.tryLockAll())
         .then(locked -> locked ? checkInParallel() : checkSerially(locks));
-  }
-
-  /** As {@link #checkConstraints}, for only the new keys of the rows of {@code tableIds}. */
-  public Promise<Unit> checkNewKeys(Set<Integer> tableIds) {
-    List<RowDelta> selected =
-        deltas.stream().filter(delta -> tableIds.contains(delta.table().getId())).toList();
-    var locks = new WriteLocks(scope, request);
-    return scope
-        .buffer()
-        .runPass(selected, locks::addDelta)
-        .then(_ -> locks.lockOtherKeys())
-        .then(_ -> new UniqueCheck(scope, request, plan).checkDeltas(selected));
   }
 
   private Promise<Unit> checkInParallel() {

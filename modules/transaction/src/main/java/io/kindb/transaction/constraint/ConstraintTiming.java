@@ -62,15 +62,6 @@ public final class ConstraintTiming {
     return new ConstraintTiming(allDeferred, settings);
   }
 
-  /** Returns this state, with the deferrable UNIQUE constraints of {@code table} deferred. */
-  public ConstraintTiming withDeferredKeys(Table table) {
-    var settings = new HashMap<>(deferredByConstraintId);
-    table.indexes().stream()
-        .filter(Index::isDeferrable)
-        .forEach(index -> settings.put(index.id(), true));
-    return new ConstraintTiming(allDeferred, settings);
-  }
-
   /** Returns the state after a table rewrite has given the foreign key {@code oldId} a new id. */
   public ConstraintTiming withReplacedKey(int oldId, int newId) {
     var settings = new HashMap<>(deferredByConstraintId);

@@ -58,7 +58,7 @@ public final class EarlierReferences {
     int exemptCount = Math.max(KeySpan.STORED, scope.buffer().countExemptStatements(edge));
     for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), 0)) {
       if (hasNewReference(edge, delta)
-          && BlockHistory.findReferenceStart(edge, delta.change()) > exemptCount) {
+          && BlockHistory.findReferenceStart(scope.buffer(), edge, delta.change()) > exemptCount) {
         addNewReference(edge, delta, keyValues);
       }
     }

@@ -12,16 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range of statements at whose ends one written row had, or referenced, {@code key}.
+ * A range of statements at whose ends one written row had, or referenced, {@code key}. Until the
+ * foreign keys of {@link EarlyWrites} have acted, their rows count as having both their old and
+ * their new keys, and as referencing neither parent.
  *
  * @param start the first such statement, or {@link #STORED}
+ * @param end the first statement after the range, or {@link #UNRELEASED}
  * @param release the change that ended the range, or null if the final row is in it
  */
-record KeySpan(byte[] key, int start, @Nullable RowChange release) {
+record KeySpan(byte[] key, int start, int end, @Nullable RowChange release) {
   /** The start of a span that the committed row is in. Statements are numbered from 1. */
   static final int STORED = 0;
 
@@ -32,14 +35,17 @@ record KeySpan(byte[] key, int start, @Nullable RowChange release) {
     byte @Nullable [] computeKey(Row row);
   }
 
-  /** Returns the spans of the row key whose last change is {@code lastChange}, in order. */
-  static List<KeySpan> listSpans(RowChange lastChange, KeyFunction function) {
-    return listSpans(lastChange, function, _ -> false);
-  }
-
-  /** A span that begins with a change that {@code keepsStoredKey} starts at {@link #STORED}. */
+  /**
+   * Returns the spans of the row key whose last change is {@code lastChange}, in order.
+   *
+   * @param startFunction gives the start of the span that a change begins
+   * @param endFunction gives the end of the span that a change ends
+   */
   static List<KeySpan> listSpans(
-      RowChange lastChange, KeyFunction function, Predicate<RowChange> keepsStoredKey) {
+      RowChange lastChange,
+      KeyFunction function,
+      ToIntFunction<RowChange> startFunction,
+      ToIntFunction<RowChange> endFunction) {
     var changes = new ArrayDeque<RowChange>(2);
     for (RowChange change = lastChange; change != null; change = change.previous()) {
       changes.push(change);
@@ -50,15 +56,16 @@ record KeySpan(byte[] key, int start, @Nullable RowChange release) {
     for (RowChange change : changes) {
       byte[] newKey = computeKey(function, change.row());
       if (!Arrays.equals(key, newKey)) {
-        if (key != null && start < change.statementNumber()) {
-          spans.add(new KeySpan(key, start, change));
+        int end = endFunction.applyAsInt(change);
+        if (key != null && start < end) {
+          spans.add(new KeySpan(key, start, end, change));
         }
         key = newKey;
-        start = keepsStoredKey.test(change) ? STORED : change.statementNumber();
+        start = startFunction.applyAsInt(change);
       }
     }
     if (key != null) {
-      spans.add(new KeySpan(key, start, null));
+      spans.add(new KeySpan(key, start, UNRELEASED, null));
     }
     return spans;
   }
@@ -81,13 +88,8 @@ record KeySpan(byte[] key, int start, @Nullable RowChange release) {
     return lastChange.base() != null || lastChange.previous() != null;
   }
 
-  /** Returns the first statement after the span. */
-  int getEnd() {
-    return release == null ? UNRELEASED : release.statementNumber();
-  }
-
   boolean contains(int statementNumber) {
-    return start <= statementNumber && statementNumber < getEnd();
+    return start <= statementNumber && statementNumber < end;
   }
 
   private static byte @Nullable [] computeKey(KeyFunction function, @Nullable Row row) {

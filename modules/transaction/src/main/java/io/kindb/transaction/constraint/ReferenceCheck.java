@@ -53,6 +53,9 @@ final class ReferenceCheck {
               if ((kind == Kind.PUT || kind == Kind.REMOVE) && delta.changesKeyColumns()) {
                 addDelta(delta);
               }
+              if (kind == Kind.PUT && scope.buffer().hasPendingActions()) {
+                addUnchangedReferences(delta);
+              }
             })
         .then(_ -> checkReferences(history));
   }
@@ -80,7 +83,11 @@ final class ReferenceCheck {
   private Promise<List<Reference>> findViolations() {
     List<Reference> violations =
         references.stream()
-            .filter(reference -> !hasParent(reference) && !isKeptDanglingReference(reference))
+            .filter(
+                reference ->
+                    !hasParent(reference)
+                        && !isKeptDanglingReference(reference)
+                        && !awaitsAction(reference))
             .toList();
     if (violations.isEmpty() || scope.buffer().getTombstoneTableIds().isEmpty()) {
       return Promise.of(violations);
@@ -119,6 +126,45 @@ final class ReferenceCheck {
     if (newRow != null && request.isCommit()) {
       addDanglingKeyCheck(delta.table(), oldRow, newRow);
     }
+  }
+
+  /**
+   * As in PostgreSQL, the update of a row that the transaction has written checks all its
+   * references. Only {@link EarlyWrites} can have left one without its parent.
+   */
+  private void addUnchangedReferences(RowDelta delta) {
+    if (delta.oldRow() == null || delta.oldRow().version() != 0) {
+      return;
+    }
+    for (Edge edge : delta.table().getParentEdges()) {
+      byte[] parentKey =
+          edge.isEnforcedOnWrites()
+                  && !request.defersCheck(edge)
+                  && !delta.changesEntry(edge.getReverseIndex())
+              ? Edges.computeParentKey(edge, requireNonNull(delta.getNewRow()))
+              : null;
+      if (parentKey != null
+          && !(scope.locks().isKnownLive(parentKey)
+              && scope.buffer().findChange(parentKey) == null)) {
+        Node parent = getGraph().addKey(edge, parentKey, /* walk= */ false);
+        parent.referenced = true;
+        references.add(new Reference(delta.change(), edge, parent));
+      }
+    }
+  }
+
+  /** A committed row may take a new primary key before the action of its parent reaches it. */
+  private boolean awaitsAction(Reference reference) {
+    RowChange removal = reference.parent.getOwnRemoval();
+    if (removal == null
+        || !scope.buffer().hasPendingActions(removal)
+        || !isKeptReference(scope, reference.edge, reference.child, reference.parent.key)) {
+      return false;
+    }
+    RowChange origin =
+        requireNonNull(scope.buffer().findChange(requireNonNull(reference.child.originKey())));
+    return origin.previous() == null
+        && scope.buffer().getMovedRow(origin).equals(reference.child.row());
   }
 
   private void addNewReference(RowDelta delta, Edge edge, Row row) {
@@ -165,13 +211,13 @@ final class ReferenceCheck {
   }
 
   /** Returns whether a row that the transaction inserted got its reference only later. */
-  private static boolean isSetByUpdate(RowChange change, Edge edge) {
+  private boolean isSetByUpdate(RowChange change, Edge edge) {
     RowChange insert = change;
     while (insert.previous() != null && insert.previous().row() != null) {
       insert = insert.previous();
     }
     return insert.position() < change.position()
-        && BlockHistory.findReferenceStart(edge, change) > insert.statementNumber();
+        && BlockHistory.findReferenceStart(scope.buffer(), edge, change) > insert.statementNumber();
   }
 
   /** A released reference is in no written row, but its statement relied on a live parent. */
@@ -238,14 +284,15 @@ final class ReferenceCheck {
    * one that the block wrote before it added the constraint as NOT VALID.
    */
   private boolean isKeptDanglingReference(Reference reference) {
-    if (BlockHistory.findReferenceStart(reference.edge, reference.child)
+    if (BlockHistory.findReferenceStart(scope.buffer(), reference.edge, reference.child)
         <= scope.buffer().countExemptStatements(reference.edge)) {
       return true;
     }
     return reference.edge.allowsDanglingReferences()
         && reference.parent.matches.isAbsent()
         && reference.parent.matches.getTombstoneKey() == null
-        && BlockHistory.findReferenceStart(reference.edge, reference.child) == KeySpan.STORED;
+        && BlockHistory.findReferenceStart(scope.buffer(), reference.edge, reference.child)
+            == KeySpan.STORED;
   }
 
   /**

@@ -204,7 +204,7 @@ final class RemovedKeyCheck {
             key.behavior,
             new RowPath(key.row, null),
             blockers,
-            Math.min(removal, key.delta.change().statementNumber()))
+            Math.min(removal, scope.buffer().getActionStatement(key.delta.change())))
         .then(
             unit -> {
               // A stream can delay the delete of a referenced key, but not its update or reuse.
@@ -258,11 +258,12 @@ final class RemovedKeyCheck {
   private boolean isReferencedAfterRelease(RemovedKey key, Row child) {
     return request.startPosition() == 0
         && findReferenceStart(key, child)
-            > BlockHistory.findStoredKeyRelease(key.edge, key.delta.change());
+            > BlockHistory.findStoredKeyRelease(scope.buffer(), key.edge, key.delta.change());
   }
 
   private int findReferenceStart(RemovedKey key, Row child) {
-    return BlockHistory.findReferenceStart(key.edge, scope.buffer().findChange(child.key()));
+    return BlockHistory.findReferenceStart(
+        scope.buffer(), key.edge, scope.buffer().findChange(child.key()));
   }
 
   /** Returns the transaction's row that now has the referenced key of {@code oldRow}. */

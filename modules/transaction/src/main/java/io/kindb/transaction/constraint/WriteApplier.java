@@ -77,6 +77,10 @@ public final class WriteApplier {
 
   private final WriteScope scope;
   private final WriteBuffer buffer;
+
+  /** The statement's writes that are in the buffer already, and lack only their actions. */
+  private final List<RowWrite> earlyWrites;
+
   private final boolean expandsDeletes;
   private final int statementNumber;
   private final CascadedBlockerCheck blockerCheck;
@@ -90,7 +94,12 @@ public final class WriteApplier {
   private boolean needsFullExpansion;
 
   private WriteApplier(
-      WriteScope scope, int statementNumber, List<RowWrite> writes, boolean expandsDeletes) {
+      WriteScope scope,
+      int statementNumber,
+      List<RowWrite> earlyWrites,
+      List<RowWrite> writes,
+      boolean expandsDeletes) {
+    this.earlyWrites = earlyWrites;
     this.statementNumber = statementNumber;
     this.scope = scope;
     this.buffer = scope.buffer();
@@ -99,15 +108,24 @@ public final class WriteApplier {
     this.expandsDeletes = expandsDeletes;
   }
 
-  /** Applies a statement's writes. After a failure, the caller must truncate the buffer. */
-  public static Promise<Unit> applyWrites(WriteScope scope, List<RowWrite> writes) {
+  /**
+   * Applies a statement's {@code lastWrites}, and the actions of all its writes. After a failure,
+   * the caller must truncate the buffer.
+   */
+  public static Promise<Unit> applyWrites(
+      WriteScope scope, EarlyWrites early, List<RowWrite> lastWrites) {
     int startSize = scope.buffer().getSize();
+    List<RowWrite> writes = early.concatenateWrites(lastWrites);
+    early.recordActionStatement(scope.buffer());
     var applier =
         new WriteApplier(
             scope,
             scope.buffer().getStatementCount(),
-            writes,
-            scope.repeatableView() != null || expandsAllDeletes(writes, scope.timing()));
+            early.getWrites(),
+            lastWrites,
+            scope.repeatableView() != null
+                || expandsAllDeletes(writes, scope.timing())
+                || early.needsExpansion(scope.buffer()));
     return applier
         .applyWaves()
         .then(
@@ -116,8 +134,16 @@ public final class WriteApplier {
                 return Promise.of(unit);
               }
               scope.buffer().truncate(startSize);
-              return new WriteApplier(scope, applier.statementNumber, writes, true).applyWaves();
+              return new WriteApplier(
+                      scope, applier.statementNumber, early.getWrites(), lastWrites, true)
+                  .applyWaves();
             });
+  }
+
+  /** Appends {@code writes} as {@link EarlyWrites}. A deleted row gets no tombstone yet. */
+  static Promise<Unit> applyWithoutActions(WriteScope scope, List<RowWrite> writes) {
+    return new WriteApplier(scope, scope.buffer().getStatementCount(), List.of(), writes, true)
+        .appendWave(new ArrayList<>(0));
   }
 
   /** A statement that deletes and puts might take a key that its own tombstone would hold. */
@@ -173,7 +199,8 @@ public final class WriteApplier {
             return Promise.of(false);
           }
           scope.buffer().resumeStatement(deletes.getKey());
-          var applier = new WriteApplier(scope, deletes.getKey(), deletes.getValue(), true);
+          var applier =
+              new WriteApplier(scope, deletes.getKey(), List.of(), deletes.getValue(), true);
           for (RowWrite.Delete delete :
               cascadedByStatement.getOrDefault(deletes.getKey(), List.of())) {
             applier.blockerCheck.addRow(delete.table(), delete.row());
@@ -195,19 +222,40 @@ public final class WriteApplier {
     return Promise.repeatWhile(
             () -> {
               var actions = new ArrayList<Action>(0);
-              // Rows that keep their keys go first, so that a row that takes one meets the
-              // duplicate.
-              return buffer
-                  .runPass(wave, write -> freeOldKey(write, actions))
-                  .then(_ -> putRows(false, actions))
-                  .then(_ -> putRows(true, actions))
-                  .then(
-                      _ ->
-                          actions.isEmpty() || needsFullExpansion
-                              ? Promise.of(false)
-                              : planNextWave(actions));
+              Promise<Unit> appended =
+                  depth > 0 || earlyWrites.isEmpty()
+                      ? appendWave(actions)
+                      : buffer
+                          .runPass(earlyWrites, write -> addEarlyActions(write, actions))
+                          .then(_ -> appendWave(actions));
+              return appended.then(
+                  _ ->
+                      actions.isEmpty() || needsFullExpansion
+                          ? Promise.of(false)
+                          : planNextWave(actions));
             })
         .then(_ -> needsFullExpansion ? Promise.done() : blockerCheck.checkReferences());
+  }
+
+  /** Rows that keep their keys go first, so that a row that takes one meets the duplicate. */
+  private Promise<Unit> appendWave(List<Action> actions) {
+    return buffer
+        .runPass(wave, write -> freeOldKey(write, actions))
+        .then(_ -> putRows(false, actions))
+        .then(_ -> putRows(true, actions));
+  }
+
+  private void addEarlyActions(RowWrite write, List<Action> actions) {
+    TableSchema table = scope.schema().getTable(write.table().getId());
+    if (write instanceof RowWrite.Put put) {
+      references.recordPut(put, /* isAction= */ false);
+      addUpdateActions(put, actions);
+    } else if (!table.getChildEdges().isEmpty()) {
+      Row row = requireNonNull(write.getOldRow());
+      if (!addDeleteActions(table, row, actions)) {
+        buffer.appendDelete(Kind.DELETE, table.getId(), row, /* cascaded= */ false);
+      }
+    }
   }
 
   private void freeOldKey(RowWrite write, List<Action> actions) {
@@ -226,6 +274,12 @@ public final class WriteApplier {
   }
 
   private void deleteRow(TableSchema table, Row row, List<Action> actions) {
+    boolean expanded = addDeleteActions(table, row, actions);
+    buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, depth > 0);
+  }
+
+  /** Returns whether the delete of {@code row} is expanded. */
+  private boolean addDeleteActions(TableSchema table, Row row, List<Action> actions) {
     boolean hasCommittedKeys = hasCommittedKeys(buffer, row);
     if (!hasCommittedKeys) {
       blockerCheck.addUncommittedRow(table, row);
@@ -233,7 +287,6 @@ public final class WriteApplier {
     }
     blockerCheck.addDeletedParent(table, row, depth);
     boolean expanded = expandsDeletes || !hasCommittedKeys;
-    buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, depth > 0);
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
@@ -242,6 +295,7 @@ public final class WriteApplier {
         }
       }
     }
+    return expanded;
   }
 
   /** Returns whether a stored CASCADE reference can lead through {@code row} to a tombstone. */
@@ -276,6 +330,12 @@ public final class WriteApplier {
     } else {
       buffer.append(Kind.PUT, put.table().getId(), row.key(), oldRow, put, false);
     }
+    addUpdateActions(put, actions);
+  }
+
+  private void addUpdateActions(RowWrite.Put put, List<Action> actions) {
+    Row oldRow = put.oldRow();
+    Row row = put.row();
     if (oldRow != null) {
       for (Edge edge : scope.schema().getTable(put.table().getId()).getChildEdges()) {
         if (Edges.changesReferencedValues(edge, oldRow, row)) {
@@ -294,7 +354,7 @@ public final class WriteApplier {
               byte[] parentKey = Edges.computeParentKey(edge, oldRow);
               return parentKey != null
                   && Arrays.equals(parentKey, Edges.computeParentKey(edge, newRow))
-                  && BlockHistory.findReferenceStart(edge, oldChange) == KeySpan.STORED;
+                  && BlockHistory.findReferenceStart(buffer, edge, oldChange) == KeySpan.STORED;
             })
         .map(edge -> edge.getForeignKey().id())
         .toList();

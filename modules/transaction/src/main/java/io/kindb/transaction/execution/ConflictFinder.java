@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,6 @@ final class ConflictFinder {
   private final RowReader reader;
   private final RequestedWrites writes;
   private final DeletedAncestorCheck deletedAncestorCheck;
-  private final Consumer<byte[]> earlyActionCheck;
   private final boolean keysOnly;
   private final Set<byte[]> checkedHolderKeys = new TreeSet<>(Bytes.ORDER);
 
@@ -53,9 +51,7 @@ final class ConflictFinder {
       RowReader reader,
       RequestedWrites writes,
       DeletedAncestorCheck deletedAncestorCheck,
-      Consumer<byte[]> earlyActionCheck,
       boolean keysOnly) {
-    this.earlyActionCheck = earlyActionCheck;
     this.keysOnly = keysOnly;
     this.deletedAncestorCheck = deletedAncestorCheck;
     this.reader = reader;
@@ -201,7 +197,6 @@ final class ConflictFinder {
         .map(
             matches -> {
               reader.releaseRows(matches);
-              matches.getOwnChanges().forEach(change -> earlyActionCheck.accept(change.key()));
               addHolder(
                   table, prefix, matches.getRows().isEmpty() ? null : matches.getRows().getFirst());
               return Unit.VALUE;

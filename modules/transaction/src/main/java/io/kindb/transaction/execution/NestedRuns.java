@@ -12,7 +12,6 @@ import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.buffer.CallerWrites;
-import io.kindb.transaction.buffer.EarlyActions;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -64,15 +63,14 @@ final class NestedRuns {
       StatementSettings settings,
       StatementBody<T> body,
       Set<Integer> tableIds,
-      @Nullable CallerWrites callerWrites,
-      @Nullable EarlyActions earlyActions) {
+      @Nullable CallerWrites callerWrites) {
     usedTableIds.addAll(tableIds);
     long selectionCount = state.getTargetSelectionCount();
     long waitCount = countWaits();
     // A version that no partition has confirmed may precede the statement's start.
     return attempt
         .confirmCatalog()
-        .then(_ -> startRun(settings, wrapBody(body, callerWrites, earlyActions)))
+        .then(_ -> startRun(settings, wrapBody(body, callerWrites)))
         .andFinally(
             () -> {
               hasFixedTargets |=
@@ -112,14 +110,9 @@ final class NestedRuns {
         .andFinally(ownState::close);
   }
 
-  /**
-   * Each attempt at the result checks its catalog version, and reads {@code callerWrites} but not
-   * {@code earlyActions}.
-   */
+  /** Each attempt at the result checks its catalog version, and reads {@code callerWrites}. */
   private <T> StatementBody<T> wrapBody(
-      StatementBody<T> body,
-      @Nullable CallerWrites callerWrites,
-      @Nullable EarlyActions earlyActions) {
+      StatementBody<T> body, @Nullable CallerWrites callerWrites) {
     return new StatementBody<>() {
       @Override
       public TableAccess describeAccess(Schema schema) {
@@ -133,7 +126,6 @@ final class NestedRuns {
           throw new Supersession();
         }
         nested.getReads().setCallerWrites(callerWrites);
-        nested.getReads().setEarlyActions(earlyActions);
         return body.run(rows);
       }
     };

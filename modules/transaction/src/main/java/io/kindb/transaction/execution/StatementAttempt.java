@@ -96,8 +96,7 @@ final class StatementAttempt implements RowAccess {
   public <T> Promise<T> executeQuery(
       StatementSettings nestedSettings, StatementBody<T> body, Set<Integer> tableIds) {
     return getNestedRuns()
-        .executeStatement(
-            nestedSettings, body, tableIds, reads.findCallerWrites(), reads.findEarlyActions());
+        .executeStatement(nestedSettings, body, tableIds, reads.findCallerWrites());
   }
 
   NestedRuns getNestedRuns() {
@@ -118,7 +117,6 @@ final class StatementAttempt implements RowAccess {
 
   /** See {@link StatementNesting#checkUnchanged}. */
   void checkUnchanged(Row row) {
-    reads.checkNoEarlyAction(row.key());
     if (nesting != null) {
       nesting.checkUnchanged(row);
     }

@@ -60,9 +60,7 @@ final class StatementLocks implements RowLocks {
   private Promise<List<@Nullable Row>> lockValidatedRows(List<RowToLock> rows, WaitPolicy policy) {
     for (RowToLock row : rows) {
       state.checkLockable(row.table());
-      if (row.mode().isReadLock()) {
-        reads.checkNoEarlyAction(row.row().key());
-      } else {
+      if (!row.mode().isReadLock()) {
         attempt.checkUnchanged(row.row());
       }
     }
@@ -143,14 +141,12 @@ final class StatementLocks implements RowLocks {
 
   @Override
   public Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows) {
-    rows.forEach(row -> reads.checkNoEarlyAction(row.row().key()));
     return requestLocks(
         rows, current -> current.findSkippedRows(rows, state.getRepeatableSnapshot() != null));
   }
 
   @Override
   public Promise<List<@Nullable Row>> readUnlockedVersions(List<RowToLock> rows) {
-    rows.forEach(row -> reads.checkNoEarlyAction(row.row().key()));
     if (state.getTransactionSchema().isStaging() || state.getRepeatableSnapshot() != null) {
       return Promise.of(rows.stream().<@Nullable Row>map(RowToLock::row).toList());
     }

@@ -2,34 +2,27 @@ package io.kindb.transaction.execution;
 
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 
-import io.kindb.catalog.Index;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.CallerWrites;
-import io.kindb.transaction.buffer.EarlyActions;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.ActionLog;
-import io.kindb.transaction.constraint.CheckMode;
-import io.kindb.transaction.constraint.CheckRequest;
-import io.kindb.transaction.constraint.ConstraintChecker;
-import io.kindb.transaction.constraint.ConstraintTiming;
-import io.kindb.transaction.constraint.Edges;
-import io.kindb.transaction.constraint.WriteScope;
+import io.kindb.transaction.constraint.EarlyWrites;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +37,9 @@ final class StatementNesting implements NestedStatements {
   /** Returns to the state before the first change of the buffer. Null until then. */
   private @Nullable Runnable undo;
 
-  /** Null unless early rows may have had referential actions, and after the last row. */
-  private @Nullable EarlyActions earlyActions;
-
+  private EarlyWrites earlyWrites = new EarlyWrites();
   private BooleanSupplier writeCheck = () -> false;
   private int openSavepointCount;
-
-  /** The tables whose deferrable keys were not checked when their rows were buffered. */
-  private final Set<Integer> uncheckedTableIds = new HashSet<>();
-
-  private int firstUncheckedPosition = Integer.MAX_VALUE;
 
   StatementNesting(StatementAttempt attempt) {
     this.attempt = attempt;
@@ -73,12 +59,7 @@ final class StatementNesting implements NestedStatements {
               beginChanges();
               return attempt
                   .getNestedRuns()
-                  .executeStatement(
-                      settings,
-                      body,
-                      tableIds,
-                      findVisibleWrites(tableIds),
-                      earlyActions != null ? earlyActions : attempt.getReads().findEarlyActions());
+                  .executeStatement(settings, body, tableIds, findVisibleWrites(tableIds));
             });
   }
 
@@ -90,18 +71,16 @@ final class StatementNesting implements NestedStatements {
 
   /** Precedes the end of the body. The attempt then buffers its remaining writes itself. */
   Promise<Unit> finishWrites() {
-    endEarlyActions();
     if (undo != null) {
       attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
     }
-    return uncheckedTableIds.isEmpty() ? Promise.done() : bufferLastWrites();
+    return earlyWrites.isEmpty() ? Promise.done() : bufferLastWrites();
   }
 
   @Override
   public Promise<List<ActionChange>> applyWrites() {
     checkLocalInvariant(
         openSavepointCount == 0, "a statement ends with openSavepointCount=%d", openSavepointCount);
-    endEarlyActions();
     return bufferLastWrites()
         .map(
             _ -> {
@@ -187,98 +166,30 @@ final class StatementNesting implements NestedStatements {
     }
   }
 
-  /** The statement's later rows may still free a deferrable key, so its check waits for them. */
   private Promise<Unit> bufferEarlyWrites(Set<Integer> tableIds) {
-    if (openSavepointCount > 0 || !attempt.getWrites().concernsTables(tableIds)) {
-      return Promise.done();
-    }
-    for (TableSchema table : attempt.getWrites().getUnbufferedTables()) {
-      if (table.getTable().indexes().stream().anyMatch(Index::isDeferrable)) {
-        uncheckedTableIds.add(table.getId());
-        firstUncheckedPosition =
-            Math.min(firstUncheckedPosition, state.getExpander().getStableSize());
-      }
-    }
-    ConstraintTiming timing = state.getTiming();
-    uncheckedTableIds.forEach(
-        id ->
-            state.setTiming(
-                state.getTiming().withDeferredKeys(attempt.schema.getTable(id).getTable())));
-    return Promise.start(() -> bufferWrites(/* isEarly= */ true))
-        .andFinally(() -> state.setTiming(timing));
-  }
-
-  /** The buffer has the changes of {@code ownWrites} first, and then those of their actions. */
-  private void hideActions(List<RowWrite> ownWrites, int startSize) {
-    WriteBuffer buffer = state.getBuffer();
-    int statementNumber = buffer.getStatementCount();
-    List<RowChange> changes =
-        buffer.listChanges().subList(startSize, state.getExpander().getStableSize()).stream()
-            .filter(change -> change.statementNumber() == statementNumber)
-            .toList();
-    int ownChangeCount = 0;
-    var deletedTables = new HashSet<TableSchema>();
-    for (RowWrite write : ownWrites) {
-      if (write instanceof RowWrite.Put put) {
-        ownChangeCount += put.changesPrimaryKey() ? 2 : 1;
-      } else {
-        ownChangeCount++;
-        deletedTables.add(write.table());
-      }
-    }
-    checkLocalInvariant(
-        ownChangeCount <= changes.size(),
-        "a statement with ownChangeCount=%d has buffered changeCount=%d",
-        ownChangeCount,
-        changes.size());
-    var tableIds = new HashSet<Integer>();
-    deletedTables.forEach(table -> tableIds.addAll(Edges.findAffectedTableIds(table)));
-    changes.stream().skip(ownChangeCount).forEach(change -> tableIds.add(change.tableId()));
-    if (tableIds.isEmpty()) {
-      return;
-    }
-    if (earlyActions == null) {
-      earlyActions = new EarlyActions(attempt.getReads().findEarlyActions());
-    }
-    earlyActions.addStatement(
-        statementNumber, changes.get(ownChangeCount - 1).position() + 1, tableIds);
-  }
-
-  private void endEarlyActions() {
-    if (earlyActions != null) {
-      earlyActions.checkNoRefusal();
-      earlyActions = null;
-    }
+    return openSavepointCount > 0 || !attempt.getWrites().concernsTables(tableIds)
+        ? Promise.done()
+        : bufferWrites((write, writes) -> write.executeEarlyWrites(earlyWrites, writes));
   }
 
   private Promise<Unit> bufferLastWrites() {
-    return bufferWrites(/* isEarly= */ false)
-        .then(_ -> uncheckedTableIds.isEmpty() ? Promise.done() : checkDeferrableKeys());
-  }
-
-  private Promise<Unit> checkDeferrableKeys() {
-    Set<Integer> tableIds = Set.copyOf(uncheckedTableIds);
-    uncheckedTableIds.clear();
-    WriteScope scope = state.createCheckScope(attempt.schema, attempt::checkRunning);
-
-    var request =
-        new CheckRequest(
-            CheckMode.STATEMENT,
-            firstUncheckedPosition,
-            state.getTiming(),
-            _ -> false,
-            state.getResources().chains());
-    return state
-        .getExpander()
-        .awaitStableBuffer()
-        .then(_ -> ConstraintChecker.create(scope, request))
-        .then(checker -> checker.checkNewKeys(tableIds));
-  }
-
-  private Promise<Unit> bufferWrites(boolean isEarly) {
-    if (attempt.getWrites().getUnbufferedTables().isEmpty()) {
+    if (attempt.getWrites().getUnbufferedTables().isEmpty() && earlyWrites.isEmpty()) {
       return Promise.done();
     }
+    EarlyWrites early = earlyWrites;
+    earlyWrites = new EarlyWrites();
+    List<RowWrite> lastWrites = attempt.getWrites().listUnbufferedWrites();
+    var log = new ActionLog(state.getBuffer().getStatementCount() + 1, watchedTableIds);
+    int startSize = state.getExpander().getStableSize();
+    state.setActionLog(log);
+    return Promise.start(
+            () -> bufferWrites((write, writes) -> write.executeLastWrites(early, writes)))
+        .then(_ -> recordActions(lastWrites, startSize, log).recover(StatementNesting::wrapFailure))
+        .andFinally(() -> state.setActionLog(ActionLog.NONE));
+  }
+
+  private Promise<Unit> bufferWrites(
+      BiFunction<WriteAttempt, WriteSet.Buffered, Promise<Unit>> writer) {
     return attempt
         .getReads()
         .validateReads()
@@ -286,44 +197,44 @@ final class StatementNesting implements NestedStatements {
             _ -> {
               beginChanges();
               attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
-              var log = new ActionLog(state.getBuffer().getStatementCount() + 1, watchedTableIds);
-              state.setActionLog(log);
               WriteSet.Buffered writes = attempt.getWrites().takeUnbufferedWrites();
               var write = new WriteAttempt(attempt, CompletionMode.IN_BLOCK, attempt.schema);
-              int startSize = state.getExpander().getStableSize();
-              return Promise.start(() -> write.execute(writes, /* isOptimistic= */ false))
+              return Promise.start(() -> writer.apply(write, writes))
                   .andFinally(write::finish)
-                  .then(
-                      _ -> {
+                  .recover(StatementNesting::wrapFailure)
+                  .map(
+                      unit -> {
                         if (write.isVersionConfirmed()) {
                           attempt.getKeyReader().recordConfirmation();
                         }
-                        if (isEarly) {
-                          hideActions(writes.writes(), startSize);
+                        state.retainLocks();
+                        if (!writes.isEmpty()) {
+                          updateWriteCheck();
                         }
-                        return recordActions(writes.writes(), startSize, log);
-                      })
-                  .andFinally(() -> state.setActionLog(ActionLog.NONE))
-                  .recover(
-                      failure ->
-                          Promise.failed(
-                              failure instanceof SqlException error
-                                  ? new StatementFailure(error)
-                                  : failure));
+                        return unit;
+                      });
             });
   }
 
-  private Promise<Unit> recordActions(List<RowWrite> ownWrites, int startSize, ActionLog log) {
-    state.retainLocks();
+  private static Promise<Unit> wrapFailure(RuntimeException failure) {
+    return Promise.failed(
+        failure instanceof SqlException error ? new StatementFailure(error) : failure);
+  }
 
+  /** No later statement gets the number of the buffer's last change. */
+  private void updateWriteCheck() {
     WriteBuffer buffer = state.getBuffer();
     int statementNumber = buffer.getStatementCount();
-    int lastPosition = buffer.getSize() - 1;
-    // No later statement gets the same number.
+    int lastPosition = state.getExpander().getStableSize() - 1;
     writeCheck =
         () ->
             lastPosition < buffer.getSize()
                 && buffer.listChanges().get(lastPosition).statementNumber() == statementNumber;
+  }
+
+  private Promise<Unit> recordActions(List<RowWrite> ownWrites, int startSize, ActionLog log) {
+    WriteBuffer buffer = state.getBuffer();
+    int statementNumber = buffer.getStatementCount();
     if (watchedTableIds.isEmpty()) {
       return Promise.done();
     }

@@ -21,7 +21,6 @@ import io.kindb.transaction.TermSearch;
 import io.kindb.transaction.UnlockedReads;
 import io.kindb.transaction.ValueCursor;
 import io.kindb.transaction.buffer.CallerWrites;
-import io.kindb.transaction.buffer.EarlyActions;
 import io.kindb.transaction.buffer.RowReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +48,6 @@ final class StatementReads implements RowReads {
   private final List<TableSchema> readTables = new ArrayList<>(1);
   private @Nullable PinnedView pinnedView;
   private @Nullable CallerWrites callerWrites;
-  private @Nullable EarlyActions earlyActions;
 
   /** Whether the body has read rows other than for ON CONFLICT, which the commit verifies. */
   private boolean hasQueried;
@@ -231,23 +229,6 @@ final class StatementReads implements RowReads {
 
   @Nullable CallerWrites findCallerWrites() {
     return callerWrites;
-  }
-
-  /** Must precede all reads of a nested statement. */
-  void setEarlyActions(@Nullable EarlyActions earlyActions) {
-    this.earlyActions = earlyActions;
-    reader.setEarlyActions(earlyActions);
-  }
-
-  @Nullable EarlyActions findEarlyActions() {
-    return earlyActions;
-  }
-
-  /** Throws if these reads do not see the latest change of {@code rowKey}, an early action. */
-  void checkNoEarlyAction(byte[] rowKey) {
-    if (earlyActions != null) {
-      earlyActions.checkWritable(state.getBuffer().findChange(rowKey));
-    }
   }
 
   KeyReader getKeyReader() {

@@ -118,6 +118,10 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     return concernsTables(tableIds) ? writes.exposeUnbufferedWrites() : null;
   }
 
+  List<RowWrite> listUnbufferedWrites() {
+    return writes.listUnbufferedWrites();
+  }
+
   Set<TableSchema> getUnbufferedTables() {
     return writes.getUnbufferedTables();
   }
@@ -169,7 +173,6 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
                   : scope.createRowReader(),
               writes,
               new DeletedAncestorCheck(scope),
-              attempt.getReads()::checkNoEarlyAction,
               keysOnly);
       state.recordConflictLookup();
     }
@@ -205,7 +208,6 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
    * worker thread, once the body has used up what the event loop may compute.
    */
   private void addUncheckedPut(RowWrite.Put put) {
-    attempt.getReads().checkNoEarlyAction(put.row().key());
     long work = put.estimateKeyWork();
     keyWork += work < MIN_DEFERRED_KEY_WORK ? 0 : work;
     if (work < MIN_DEFERRED_KEY_WORK || keyWork <= IndexSchema.MAX_INLINE_WORK) {

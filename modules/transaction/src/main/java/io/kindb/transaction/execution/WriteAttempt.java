@@ -33,6 +33,7 @@ import io.kindb.transaction.constraint.CheckMode;
 import io.kindb.transaction.constraint.CheckRequest;
 import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.DeleteTree;
+import io.kindb.transaction.constraint.EarlyWrites;
 import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.constraint.WriteApplier;
 import io.kindb.transaction.constraint.WriteScope;
@@ -58,6 +59,10 @@ final class WriteAttempt {
   private int startPosition = NOT_APPLIED;
   private @Nullable ConstraintChecker checker;
   private boolean committed;
+  private EarlyWrites earlyWrites = EarlyWrites.NONE;
+
+  /** Whether the writes join {@link #earlyWrites}, or else complete them. */
+  private boolean isEarly;
 
   WriteAttempt(StatementAttempt body, CompletionMode kind, Schema schema) {
     state = body.state;
@@ -80,6 +85,27 @@ final class WriteAttempt {
     };
   }
 
+  /** Buffers {@code writes} and adds them to {@code early}. It checks only their own keys. */
+  Promise<Unit> executeEarlyWrites(EarlyWrites early, WriteSet.Buffered writes) {
+    earlyWrites = early;
+    isEarly = true;
+    return execute(writes, /* isOptimistic= */ false);
+  }
+
+  /**
+   * Buffers the last {@code writes} of a statement, with the actions and checks of {@code early}.
+   */
+  Promise<Unit> executeLastWrites(EarlyWrites early, WriteSet.Buffered writes) {
+    earlyWrites = early;
+    // An expansion must not change the rows that an earlier cascade removes.
+    Promise<Unit> expanded =
+        early.needsExpansion(scope.buffer())
+            ? state.expandCascades(
+                scope.schema(), scope.buffer().getTombstoneTableIds(), settings.cancellation())
+            : Promise.done();
+    return expanded.then(_ -> execute(writes, /* isOptimistic= */ false));
+  }
+
   private Promise<Unit> checkIndexValues(List<RowWrite.Put> puts) {
     return IndexWork.forEach(
         state.getGateway().loop(),
@@ -91,10 +117,14 @@ final class WriteAttempt {
 
   private Promise<Unit> checkWrites(
       List<RowWrite> writes, Predicate<byte[]> assumedAbsent, boolean isOptimistic) {
+    EarlyWrites completed = isEarly ? EarlyWrites.NONE : earlyWrites;
     return state
-        .prepareWrites(scope.schema(), writes, settings.cancellation())
+        .prepareWrites(scope.schema(), completed.concatenateWrites(writes), settings.cancellation())
         .then(_ -> bufferWrites(writes))
-        .then(_ -> ConstraintChecker.create(scope, createCheckRequest(assumedAbsent, isOptimistic)))
+        .then(
+            _ ->
+                ConstraintChecker.create(
+                    scope, createCheckRequest(assumedAbsent, isOptimistic), completed))
         .then(this::runChecks)
         .recover(this::confirmViolation);
   }
@@ -103,7 +133,9 @@ final class WriteAttempt {
     state.getExpander().beginWrites();
     startPosition = scope.buffer().getSize();
     scope.buffer().beginStatement();
-    return WriteApplier.applyWrites(scope, writes);
+    return isEarly
+        ? earlyWrites.bufferWrites(scope, writes)
+        : WriteApplier.applyWrites(scope, earlyWrites, writes);
   }
 
   private Promise<Unit> runChecks(ConstraintChecker check) {
@@ -249,7 +281,7 @@ final class WriteAttempt {
   private CheckRequest createCheckRequest(Predicate<byte[]> assumedAbsent, boolean optimistic) {
     CheckMode commitMode = optimistic ? CheckMode.OPTIMISTIC_COMMIT : CheckMode.VERIFIED_COMMIT;
     return new CheckRequest(
-        kind.commits() ? commitMode : CheckMode.STATEMENT,
+        kind.commits() ? commitMode : isEarly ? CheckMode.EARLY_WRITES : CheckMode.STATEMENT,
         kind == CompletionMode.IN_BLOCK ? startPosition : 0,
         state.getTiming(),
         kind == CompletionMode.COMMIT ? _ -> state.hasUsedConflictLookup() : assumedAbsent,

@@ -1,0 +1,116 @@
+package io.kindb.transaction.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.WriteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The writes that a running statement has buffered for its nested statements. As in PostgreSQL,
+ * their foreign keys act and are checked only with the statement's last writes.
+ */
+public final class EarlyWrites {
+  public static final EarlyWrites NONE = new EarlyWrites(List.of(), List.of());
+
+  private final List<RowWrite> writes;
+  private final List<RowChange> changes;
+
+  public EarlyWrites() {
+    this(new ArrayList<>(0), new ArrayList<>(0));
+  }
+
+  private EarlyWrites(List<RowWrite> writes, List<RowChange> changes) {
+    this.writes = writes;
+    this.changes = changes;
+  }
+
+  public boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  /** Appends {@code newWrites} to the buffer. After a failure, the statement must fail. */
+  public Promise<Unit> bufferWrites(WriteScope scope, List<RowWrite> newWrites) {
+    WriteBuffer buffer = scope.buffer();
+    int startSize = buffer.getSize();
+    return WriteApplier.applyWithoutActions(scope, newWrites)
+        .map(
+            unit -> {
+              buffer.recordEarlyChanges(startSize);
+              writes.addAll(newWrites);
+              changes.addAll(buffer.listChanges().subList(startSize, buffer.getSize()));
+              return unit;
+            });
+  }
+
+  List<RowWrite> getWrites() {
+    return writes;
+  }
+
+  /** Returns all writes of the statement. */
+  public List<RowWrite> concatenateWrites(List<RowWrite> lastWrites) {
+    return isEmpty() ? lastWrites : Stream.concat(writes.stream(), lastWrites.stream()).toList();
+  }
+
+  /** Makes the buffer's current statement the one in which the foreign keys of these writes act. */
+  void recordActionStatement(WriteBuffer buffer) {
+    changes.forEach(buffer::recordLateActions);
+  }
+
+  /**
+   * Returns whether a tombstone cannot stand for one of the deletes: its row lacks the committed
+   * keys, or another row has taken one of them.
+   */
+  public boolean needsExpansion(WriteBuffer buffer) {
+    for (RowWrite write : writes) {
+      if (write instanceof RowWrite.Delete(TableSchema table, Row row)
+          && !table.getChildEdges().isEmpty()
+          && (!WriteApplier.hasCommittedKeys(buffer, row)
+              || !row.isSameRow(requireNonNull(buffer.findChange(row.key())).getOldRow())
+              || table.getChildEdges().stream()
+                  .anyMatch(edge -> RemovedKeyCheck.findSuccessor(buffer, edge, row) != null))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the effect of these writes on keys and references, as the later changes have left it,
+   * followed by {@code lastDeltas} without the repeated deletes.
+   */
+  List<RowDelta> concatenateDeltas(Schema schema, WriteBuffer buffer, List<RowDelta> lastDeltas) {
+    if (isEmpty()) {
+      return lastDeltas;
+    }
+    var deltas = new ArrayList<RowDelta>();
+    Set<byte[]> keys = KeyMap.createLookupSet();
+    for (RowChange change : changes) {
+      var own = new RowDelta(schema.getTable(change.tableId()), change.getOldRow(), change);
+      if (own.changesKeyColumns() && keys.add(change.key())) {
+        deltas.add(
+            new RowDelta(
+                own.table(), own.oldRow(), requireNonNull(buffer.findChange(change.key()))));
+      }
+    }
+    for (RowDelta delta : lastDeltas) {
+      if (delta.oldRow() != null
+          || delta.getNewRow() != null
+          || !keys.contains(delta.change().key())) {
+        deltas.add(delta);
+      }
+    }
+    return deltas;
+  }
+}
