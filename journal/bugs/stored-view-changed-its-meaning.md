@@ -19,6 +19,6 @@ Rewriting the text without binding it was rejected: a bare name can also be a co
 
 **Cost.** A new view cannot use the whole row of a one-column function with a column list, or of a built-in one. A change of a type binds each view once more.
 
-**Open.** A dump has the stored text, so its restore stops at such a view if it was not adapted or created again before.
+A dump has the stored text, which needed [another fix](dump-of-a-released-view-did-not-restore.md).
 
 **Test.** `ReleasedViewTest`. On a one-node cluster that 0.4.0 created, 9 of 11 views failed or differed before the fix, and none after it.

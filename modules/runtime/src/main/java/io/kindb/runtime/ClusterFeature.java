@@ -39,6 +39,9 @@ public enum ClusterFeature {
   /** A node announces that it closes an idle connection, which is then no failure. */
   CONNECTION_RETIREMENT(5),
 
+  /** All nodes read views and split documents alike, so those of 0.4.0 can be converted. */
+  CONVERTED_DEFINITIONS(6),
+
   /** An import or a restore can lock its database. */
   DATABASE_LOCKS(5),
 

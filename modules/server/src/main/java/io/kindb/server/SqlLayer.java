@@ -119,8 +119,9 @@ final class SqlLayer {
             new ClusterDeleteHistory(gateway, database, deleteArchive, resources::createErrors),
             SqlEngine.listSettingNames());
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
+    var analyzer = new QueryInspector(FUNCTIONS, new SystemRelations(sources));
     if (loop.getIndex() == 0) {
-      new DefinitionUpgrader(loop, schemas, schemaChanger, control::isMetadataLeader)
+      new DefinitionUpgrader(loop, schemas, schemaChanger, analyzer, gateway.clusterVersion(), control::isMetadataLeader)
           .watchCatalog();
       slots.scheduleClockAdvance();
       slots.scheduleCleanup(control::isMetadataLeader);
@@ -137,7 +138,7 @@ final class SqlLayer {
             new DdlExecutor(
                 schemaChanger,
                 FUNCTIONS,
-                new QueryInspector(FUNCTIONS, new SystemRelations(sources)),
+                analyzer,
                 sequence -> SequenceGenerator.readCounter(gateway, sequence),
                 gateway.clusterVersion()),
             this::getSessionDefaults,

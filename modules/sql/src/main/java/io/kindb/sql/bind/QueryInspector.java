@@ -6,7 +6,6 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
-import io.kindb.catalog.View;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.QueryAnalyzer;
@@ -55,12 +54,11 @@ public record QueryInspector(FunctionRegistry functions, SystemRelations systemR
   }
 
   @Override
-  public Definition normalizeView(
-      View view, Schema schema, NameScope scope, Catalog renamedCatalog) {
+  public Definition normalizeStoredQuery(
+      Query query, Schema schema, NameScope scope, Catalog renamedCatalog) {
     var context = createContext(schema, scope, ParameterTypes.createEmpty());
     context.markAsStoredView();
-    return normalizeInContext(
-        SqlParser.parseStoredQuery(view.definition()), context, ZoneOffset.UTC, renamedCatalog);
+    return normalizeInContext(query, context, ZoneOffset.UTC, renamedCatalog);
   }
 
   private Definition normalizeInContext(

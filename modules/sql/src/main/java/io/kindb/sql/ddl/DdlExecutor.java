@@ -237,7 +237,7 @@ public final class DdlExecutor {
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
       case DdlCommand.CreateTableAs create ->
           new TableFromQuery(draft, expressions, analyzer).createTable(create);
-      case DdlCommand.CreateView create -> views.createView(create, context.getTimeZone());
+      case DdlCommand.CreateView create -> views.createView(create, context);
       case DdlCommand.RenameViewColumn rename -> views.renameColumn(rename);
       case CreateIndex create -> {
         new IndexCommands(draft, expressions).createIndex(create);

@@ -1,5 +1,9 @@
 package io.kindb.sql.ddl;
 
+import java.util.regex.Pattern;
+import io.kindb.catalog.View;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.NamespaceKey;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -17,13 +21,39 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One schema change that converts a definition of release 0.2.0.
+ * One schema change that converts a definition of an earlier release.
  *
  * @param statement the text in {@code kindb.schema_changes} and in the log
  * @param fallback the change that runs if the rows or the expression make this one fail
  */
 record DefinitionUpgrade(
     String statement, Consumer<CatalogDraft> edit, @Nullable DefinitionUpgrade fallback) {
+  /** Matches a function's alias with one column, and a name of three parts. */
+  private static final Pattern OUTDATED_NAME_CANDIDATE =
+      Pattern.compile("\\) AS NAME\\(NAME\\)|\\.NAME\\.".replace("NAME", "(?:\"[^\"]*+\"|[^\\s\"().,]++)++"));
+
+  /** A test that needs no binding, and has false positives. */
+  static boolean mayHaveOutdatedNames(View view) {
+    return OUTDATED_NAME_CANDIDATE.matcher(view.definition()).find();
+  }
+
+  /**
+   * Returns the change after which a dump of {@code view} has the same meaning in PostgreSQL, or
+   * null if it needs none. The change applies only to a catalog that has {@code view} unchanged.
+   */
+  static @Nullable DefinitionUpgrade findViewUpgrade(
+      Schema schema, View view, QueryAnalyzer analyzer) {
+    if (!mayHaveOutdatedNames(view)
+        || !new ViewCommands(createDraft(schema.getCatalog(), view.namespace()), analyzer)
+            .hasOutdatedNames(view, schema)) {
+      return null;
+    }
+    return new DefinitionUpgrade(
+        "CREATE OR REPLACE VIEW " + formatName(view.namespace(), view.name()),
+        draft -> new ViewCommands(draft, analyzer).convertView(view),
+        null);
+  }
+
   /** Each change applies only to a catalog that has {@code table} unchanged. */
   static List<DefinitionUpgrade> listUpgrades(Catalog catalog, Table table) {
     var upgrades = new ArrayList<DefinitionUpgrade>();
@@ -32,7 +62,7 @@ record DefinitionUpgrade(
           && ChangedExpressions.affectsIndex(index.expressions())) {
         upgrades.add(
             new DefinitionUpgrade(
-                "REINDEX INDEX " + formatName(table, index.name()),
+                "REINDEX INDEX " + formatName(table.namespace(), index.name()),
                 draft -> replaceIndex(draft, table, index),
                 null));
       }
@@ -56,13 +86,12 @@ record DefinitionUpgrade(
   }
 
   /**
-   * A name without a schema means a relation of the table's own schema, or else of {@code public}.
+   * A name without a schema means a relation of {@code namespace}, or else of {@code public}.
    */
-  static CatalogDraft createDraft(Catalog catalog, Table table) {
+  static CatalogDraft createDraft(Catalog catalog, NamespaceKey namespace) {
     return new CatalogDraft(
         catalog,
-        new NameScope(
-            table.namespace().databaseId(), List.of(table.namespace().schemaName(), "public")),
+        new NameScope(namespace.databaseId(), List.of(namespace.schemaName(), "public")),
         _ -> {});
   }
 
@@ -76,7 +105,7 @@ record DefinitionUpgrade(
     }
     String qualified =
         RegclassConstants.qualifyStoredNames(
-            text, name -> createDraft(catalog, table).findRelation(name));
+            text, name -> createDraft(catalog, table.namespace()).findRelation(name));
     return qualified.equals(text) ? null : qualified;
   }
 
@@ -173,11 +202,11 @@ record DefinitionUpgrade(
   }
 
   private static String formatAlteration(Table table, String action) {
-    return "ALTER TABLE " + formatName(table, table.name()) + " " + action;
+    return "ALTER TABLE " + formatName(table.namespace(), table.name()) + " " + action;
   }
 
-  private static String formatName(Table table, String relationName) {
-    return Identifiers.quoteIdentifier(table.namespace().schemaName())
+  private static String formatName(NamespaceKey namespace, String relationName) {
+    return Identifiers.quoteIdentifier(namespace.schemaName())
         + "."
         + Identifiers.quoteIdentifier(relationName);
   }

@@ -1,5 +1,13 @@
 package io.kindb.sql.ddl;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.catalog.View;
+import io.kindb.catalog.NamespaceKey;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -34,9 +42,20 @@ import org.slf4j.LoggerFactory;
  * of the progress. Only the metadata leader submits the changes. It belongs to loop 0.
  */
 public final class DefinitionUpgrader {
-  private record Task(Table table, DefinitionUpgrade upgrade) {}
+  /**
+   * The conversion of a table or view.
+   *
+   * @param isCurrent tests that no other statement has altered it in a draft
+   * @param feature what all nodes must support first, or null
+   */
+  private record Task(
+      int relationId,
+      NamespaceKey namespace,
+      Predicate<CatalogDraft> isCurrent,
+      DefinitionUpgrade upgrade,
+      @Nullable ClusterFeature feature) {}
 
-  private record Failure(int tableId, String statement) {}
+  private record Failure(int relationId, String statement) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DefinitionUpgrader.class);
   private static final long POLL_INTERVAL_MILLIS = 200;
@@ -48,11 +67,16 @@ public final class DefinitionUpgrader {
   private final EventLoop loop;
   private final SchemaRegistry schemas;
   private final SchemaChanger schemaChanger;
+  private final QueryAnalyzer analyzer;
+  private final ClusterVersion clusterVersion;
   private final BooleanSupplier isMetadataLeader;
   private final Set<Failure> failures = new HashSet<>();
 
   /** The definitions that need no further change, so that each is bound only once. */
   private Map<Integer, Table> finishedTablesById = Map.of();
+
+  /** The result of each view's inspection, which is empty if the view needs no change. */
+  private Map<View, Optional<DefinitionUpgrade>> upgradesByView = Map.of();
 
   private boolean running;
 
@@ -60,10 +84,14 @@ public final class DefinitionUpgrader {
       EventLoop loop,
       SchemaRegistry schemas,
       SchemaChanger schemaChanger,
+      QueryAnalyzer analyzer,
+      ClusterVersion clusterVersion,
       BooleanSupplier isMetadataLeader) {
     this.loop = loop;
     this.schemas = schemas;
     this.schemaChanger = schemaChanger;
+    this.analyzer = analyzer;
+    this.clusterVersion = clusterVersion;
     this.isMetadataLeader = isMetadataLeader;
   }
 
@@ -77,9 +105,17 @@ public final class DefinitionUpgrader {
   private void inspectCatalog() {
     Schema schema = schemas.findLatestSchema();
     if (schema != null
-        && schema.getCatalog().tables().stream().anyMatch(DefinitionUpgrader::hasOlderDefinition)) {
+        && (schema.getCatalog().tables().stream().anyMatch(DefinitionUpgrader::hasOlderDefinition)
+            || streamViewCandidates(schema).findAny().isPresent())) {
       loop.execute(this::startPolling);
     }
+  }
+
+  private static Stream<View> streamViewCandidates(Schema schema) {
+    return schema
+        .getCatalog()
+        .streamObjects(View.class)
+        .filter(DefinitionUpgrade::mayHaveOutdatedNames);
   }
 
   private static boolean hasOlderDefinition(Table table) {
@@ -107,21 +143,33 @@ public final class DefinitionUpgrader {
     running = task != null;
     if (task != null) {
       Promise<Unit> attempt =
-          isMetadataLeader.getAsBoolean() ? runUpgrade(task.table, task.upgrade) : Promise.done();
+          isMetadataLeader.getAsBoolean()
+                  && (task.feature == null || clusterVersion.isActive(task.feature))
+              ? runUpgrade(task, task.upgrade)
+              : Promise.done();
       attempt.onValue(_ -> loop.schedule(POLL_INTERVAL_MILLIS, this::runNextTask));
     }
   }
 
   private @Nullable Task findNextTask() {
-    Catalog catalog = requireNonNull(schemas.findLatestSchema()).getCatalog();
+    Schema schema = requireNonNull(schemas.findLatestSchema());
+    Task task = findTableTask(schema.getCatalog());
+    return task != null ? task : findViewTask(schema);
+  }
+
+  private @Nullable Task findTableTask(Catalog catalog) {
     Map<Integer, Table> previousTablesById = finishedTablesById;
     finishedTablesById = new HashMap<>();
     for (Table table : catalog.tables()) {
       if (table.isVisible() && !table.equals(previousTablesById.get(table.id()))) {
         for (DefinitionUpgrade upgrade : DefinitionUpgrade.listUpgrades(catalog, table)) {
-          String lastStatement = requireNonNullElse(upgrade.fallback(), upgrade).statement();
-          if (!failures.contains(new Failure(table.id(), lastStatement))) {
-            return new Task(table, upgrade);
+          if (!hasFailed(table.id(), upgrade)) {
+            return new Task(
+                table.id(),
+                table.namespace(),
+                draft -> table.equals(draft.findTable(table.id())),
+                upgrade,
+                null);
           }
         }
         reportDefaults(table);
@@ -129,6 +177,37 @@ public final class DefinitionUpgrader {
       finishedTablesById.put(table.id(), table);
     }
     return null;
+  }
+
+  /** A node of release 0.4.0 cannot read a converted view. */
+  private @Nullable Task findViewTask(Schema schema) {
+    Map<View, Optional<DefinitionUpgrade>> previousUpgrades = upgradesByView;
+    upgradesByView = new LinkedHashMap<>();
+    for (View view : streamViewCandidates(schema).toList()) {
+      upgradesByView.put(
+          view,
+          requireNonNullElseGet(
+              previousUpgrades.get(view),
+              () -> Optional.ofNullable(DefinitionUpgrade.findViewUpgrade(schema, view, analyzer))));
+    }
+    for (var entry : upgradesByView.entrySet()) {
+      View view = entry.getKey();
+      DefinitionUpgrade upgrade = entry.getValue().orElse(null);
+      if (upgrade != null && !hasFailed(view.id(), upgrade)) {
+        return new Task(
+            view.id(),
+            view.namespace(),
+            draft -> draft.getBase().objects().contains(view),
+            upgrade,
+            ClusterFeature.CONVERTED_DEFINITIONS);
+      }
+    }
+    return null;
+  }
+
+  private boolean hasFailed(int relationId, DefinitionUpgrade upgrade) {
+    return failures.contains(
+        new Failure(relationId, requireNonNullElse(upgrade.fallback(), upgrade).statement()));
   }
 
   private static void reportDefaults(Table table) {
@@ -142,47 +221,47 @@ public final class DefinitionUpgrader {
     }
   }
 
-  private Promise<Unit> runUpgrade(Table table, DefinitionUpgrade upgrade) {
-    LOGGER.info("Converting a definition of release 0.2.0: {}", upgrade.statement());
+  private Promise<Unit> runUpgrade(Task task, DefinitionUpgrade upgrade) {
+    LOGGER.info("Converting a definition of an earlier release: {}", upgrade.statement());
     return schemaChanger
         .changeSchema(
             upgrade.statement(),
-            base -> bindChange(base, table, upgrade),
+            base -> bindChange(base, task, upgrade),
             RenameCommands::renameColumns,
             new StatementSettings(0, 0, new Cancellation(), _ -> {}),
             new Promise<>())
-        .recover(failure -> handleFailure(table, upgrade, failure));
+        .recover(failure -> handleFailure(task, upgrade, failure));
   }
 
   /**
-   * Changes nothing if another statement has altered {@code table}. The next poll then sees its
+   * Changes nothing if another statement has altered the relation. The next poll then sees its
    * result.
    */
-  private static SchemaChange bindChange(Catalog base, Table table, DefinitionUpgrade upgrade) {
-    CatalogDraft draft = DefinitionUpgrade.createDraft(base, table);
-    if (table.equals(draft.findTable(table.id()))) {
+  private static SchemaChange bindChange(Catalog base, Task task, DefinitionUpgrade upgrade) {
+    CatalogDraft draft = DefinitionUpgrade.createDraft(base, task.namespace);
+    if (task.isCurrent.test(draft)) {
       upgrade.edit().accept(draft);
     }
     return draft.buildChange();
   }
 
   private Promise<Unit> handleFailure(
-      Table table, DefinitionUpgrade upgrade, RuntimeException failure) {
+      Task task, DefinitionUpgrade upgrade, RuntimeException failure) {
     if (failure instanceof SqlException error
         && TRANSIENT_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
       LOGGER.info("Repeating {}: {}", upgrade.statement(), error.getMessage());
       return loop.sleep(RETRY_DELAY_MILLIS)
-          .then(_ -> isMetadataLeader.getAsBoolean() ? runUpgrade(table, upgrade) : Promise.done());
+          .then(_ -> isMetadataLeader.getAsBoolean() ? runUpgrade(task, upgrade) : Promise.done());
     }
     LOGGER.warn(
-        "Cannot convert a definition of release 0.2.0; drop it and create it again. {} failed: {}",
+        "Cannot convert a definition of an earlier release; drop it and create it again. {} failed: {}",
         upgrade.statement(),
         failure.getMessage());
     DefinitionUpgrade fallback = upgrade.fallback();
     if (fallback != null) {
-      return runUpgrade(table, fallback);
+      return runUpgrade(task, fallback);
     }
-    failures.add(new Failure(table.id(), upgrade.statement()));
+    failures.add(new Failure(task.relationId, upgrade.statement()));
     return Promise.done();
   }
 }

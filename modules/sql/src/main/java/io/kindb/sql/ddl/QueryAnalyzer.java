@@ -33,6 +33,7 @@ public interface QueryAnalyzer {
   Definition normalizeQuery(
       Query query, Schema schema, NameScope scope, ZoneId timeZone, Catalog renamedCatalog);
 
-  /** Returns the current stored form of {@code view}, which any release may have stored. */
-  Definition normalizeView(View view, Schema schema, NameScope scope, Catalog renamedCatalog);
+  /** Returns the current form of a view's {@code query}, which any release may have stored. */
+  Definition normalizeStoredQuery(
+      Query query, Schema schema, NameScope scope, Catalog renamedCatalog);
 }

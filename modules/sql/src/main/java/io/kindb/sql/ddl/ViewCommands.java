@@ -1,5 +1,8 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.catalog.NameScope;
+import static java.util.Objects.requireNonNullElse;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Dependency;
@@ -21,7 +24,7 @@ import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.parser.QueryFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
-import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,14 +43,17 @@ import org.jspecify.annotations.Nullable;
  * dependencies and column types. A statement that would break this is refused.
  */
 record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
-  void createView(DdlCommand.CreateView command, ZoneId timeZone) {
+  void createView(DdlCommand.CreateView command, EvaluationContext context) {
     draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "a view");
     Catalog catalog = draft.getCatalog();
     Schema schema = compileSchema(catalog);
+    Query query = command.query();
+    if (DumpMarkers.isLoadingDump(context)) {
+      query = requireNonNullElse(convertOutdatedNames(query, schema), query);
+    }
     QueryAnalyzer.Definition definition =
-        analyzer.normalizeQuery(command.query(), schema, draft.getScope(), timeZone, catalog);
-    List<View.Attribute> attributes =
-        describeAttributes(command.query(), schema, command.columnNames());
+        analyzer.normalizeQuery(query, schema, draft.getScope(), context.getTimeZone(), catalog);
+    List<View.Attribute> attributes = describeAttributes(query, schema, command.columnNames());
     NamespaceKey namespace = draft.resolveNewNamespace(command.name());
     QualifiedName name = CatalogRelation.qualifyName(namespace, command.name().name());
     CatalogRelation existing = command.replaces() ? draft.findRelation(name) : null;
@@ -67,6 +73,38 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
             definition.dependencies());
     draft.putObject(view);
     verifyViews(List.of(view), "this definition of");
+  }
+
+  /** Returns whether CREATE VIEW would refuse a name that release 0.4.0 stored in {@code view}. */
+  boolean hasOutdatedNames(View view, Schema schema) {
+    return convertOutdatedNames(SqlParser.parseStoredQuery(view.definition()), schema) != null;
+  }
+
+  /** Stores {@code view} in its current form. */
+  void convertView(View view) {
+    Catalog catalog = draft.getCatalog();
+    View converted = applyNewNames(view, compileSchema(catalog), catalog);
+    draft.putObject(converted);
+    verifyViews(List.of(converted), "the conversion of");
+  }
+
+  /**
+   * Returns the current form of {@code query}, or null unless it is valid only as a stored text.
+   */
+  private @Nullable Query convertOutdatedNames(Query query, Schema schema) {
+    Catalog catalog = draft.getCatalog();
+    NameScope scope = draft.getScope();
+    try {
+      var _ = analyzer.normalizeQuery(query, schema, scope, ZoneOffset.UTC, catalog);
+      return null;
+    } catch (SqlException _) {
+      try {
+        return SqlParser.parseStoredQuery(
+            analyzer.normalizeStoredQuery(query, schema, scope, catalog).text());
+      } catch (SqlException _) {
+        return null;
+      }
+    }
   }
 
   void renameColumn(DdlCommand.RenameViewColumn command) {
@@ -269,7 +307,8 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
   }
 
   private QueryAnalyzer.Definition normalizeView(View view, Schema schema, Catalog renamedCatalog) {
-    return analyzer.normalizeView(view, schema, draft.getScope(), renamedCatalog);
+    return analyzer.normalizeStoredQuery(
+        SqlParser.parseStoredQuery(view.definition()), schema, draft.getScope(), renamedCatalog);
   }
 
   private List<View.Attribute> describeAttributes(Query query, Schema schema, List<String> names) {

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.sql.ddl.DumpMarkers;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
@@ -42,9 +43,9 @@ public record CopyFrom(
   /**
    * With the value {@code on}, rows may exceed the row limit, as the default of an added column
    * makes stored rows do, and values have the {@linkplain TypeCodec#withDumpLimits limits of a
-   * dump}. PostgreSQL and earlier releases accept the name as that of a custom setting.
+   * dump}.
    */
-  public static final String OVERSIZED_ROWS_SETTING = "kindb.copy_oversized_rows";
+  public static final String OVERSIZED_ROWS_SETTING = DumpMarkers.LOADING_SETTING;
 
   /**
    * With the value {@code on}, a COPY or an INSERT without DO UPDATE fires no trigger, as a restore

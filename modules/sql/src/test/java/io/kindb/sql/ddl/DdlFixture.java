@@ -1,5 +1,7 @@
 package io.kindb.sql.ddl;
 
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -42,6 +44,9 @@ public final class DdlFixture implements SchemaChanger {
     CatalogFunctions.register(FUNCTIONS);
   }
 
+  static final QueryAnalyzer ANALYZER = new QueryInspector(FUNCTIONS, new SystemRelations(null));
+
+  private final Map<String, String> settings = new HashMap<>();
   private final List<SqlException> notices = new ArrayList<>();
   private SchemaChange lastChange = new SchemaChange(Catalog.INITIAL, List.of());
 
@@ -51,7 +56,7 @@ public final class DdlFixture implements SchemaChanger {
       new DdlExecutor(
               this,
               FUNCTIONS,
-              new QueryInspector(FUNCTIONS, new SystemRelations(null)),
+              ANALYZER,
               sequence -> Promise.of(new SequenceCounter(sequence.start(), false, 0)),
               ClusterVersion.createFixed(ClusterVersion.LATEST))
           .execute(
@@ -68,7 +73,7 @@ public final class DdlFixture implements SchemaChanger {
     return new DetachedContext(() -> 0) {
       @Override
       public String findSetting(String name) {
-        return null;
+        return settings.get(name);
       }
 
       @Override
@@ -88,12 +93,16 @@ public final class DdlFixture implements SchemaChanger {
     };
   }
 
+  void putSetting(String name, String value) {
+    settings.put(name, value);
+  }
+
   public Catalog getCatalog() {
     return lastChange.target();
   }
 
   void editCatalog(Table table, Consumer<CatalogDraft> edit) {
-    CatalogDraft draft = DefinitionUpgrade.createDraft(getCatalog(), table);
+    CatalogDraft draft = DefinitionUpgrade.createDraft(getCatalog(), table.namespace());
     edit.accept(draft);
     lastChange = draft.buildChange();
   }

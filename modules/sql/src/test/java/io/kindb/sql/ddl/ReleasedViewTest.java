@@ -1,11 +1,12 @@
 package io.kindb.sql.ddl;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.View;
-import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Binds and adapts definitions of views in the form that release 0.4.0 stored. */
@@ -83,15 +84,53 @@ class ReleasedViewTest {
   }
 
   @Test
-  @ExpectedFailure("a dump has the text that 0.4.0 stored, which CREATE VIEW may refuse")
   void dumpedDefinitionCanBeRestored() {
     storeView("SELECT 1 AS id, ''::text AS label", SCALAR_ROW);
+    fixture.putSetting(DumpMarkers.LOADING_SETTING, "on");
 
-    assertThatCode(
-            () ->
-                fixture.executeStatements(
-                    "CREATE VIEW copied AS " + getView("stored").definition()))
-        .doesNotThrowAnyException();
+    fixture.executeStatements("CREATE VIEW copied AS " + getView("stored").definition());
+    fixture.executeStatements("CREATE VIEW sorted AS " + QUALIFIED_ALIAS);
+
+    assertThat(getView("copied").attributes()).isEqualTo(getView("stored").attributes());
+    assertThat(getView("copied").definition()).contains("list_ids.n::text AS label");
+    assertThat(getView("sorted").definition()).contains("ORDER BY lower(a.title)");
+  }
+
+  @Test
+  void loadingSessionKeepsTheMeaningAndErrorsOfOtherQueries() {
+    fixture.putSetting(DumpMarkers.LOADING_SETTING, "on");
+
+    fixture.executeStatements(
+        "CREATE VIEW nested AS SELECT (SELECT public.ids.n FROM (SELECT 1 AS n) ids) FROM ids");
+
+    assertThat(getView("nested").dependencies().getFirst().columnIds()).containsExactly(0);
+    assertThatThrownBy(() -> fixture.executeStatements("CREATE VIEW v AS SELECT absent FROM ids"))
+        .hasMessageContaining("column \"absent\" does not exist");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT item::text AS label FROM public.list_ids() AS item(n)",
+        "SELECT \"An \"\"item\"::text AS label FROM public.list_ids() AS \"An \"\"item\"(\"a, (b\")",
+        QUALIFIED_ALIAS
+      })
+  void upgradeStoresADefinitionThatEverySessionAccepts(String definition) {
+    storeView("SELECT ''::text AS label", definition);
+
+    fixture.editCatalog(fixture.getTable("ids"), findUpgrade("stored").edit());
+
+    assertThat(findUpgrade("stored")).isNull();
+    fixture.executeStatements("CREATE VIEW copied AS " + getView("stored").definition());
+    assertThat(getView("copied").definition()).isEqualTo(getView("stored").definition());
+  }
+
+  @Test
+  void upgradeSkipsAValidDefinition() {
+    fixture.executeStatements("CREATE VIEW series AS SELECT g FROM generate_series(1, 2) g (x)");
+
+    assertThat(DefinitionUpgrade.mayHaveOutdatedNames(getView("series"))).isTrue();
+    assertThat(findUpgrade("series")).isNull();
   }
 
   @Test
@@ -110,6 +149,11 @@ class ReleasedViewTest {
                 fixture.executeStatements(
                     "CREATE VIEW copied AS SELECT item::text FROM public.list_ids() AS item(n)"))
         .hasMessageContaining("the whole row of the one-column function \"item\"");
+  }
+
+  private DefinitionUpgrade findUpgrade(String viewName) {
+    return DefinitionUpgrade.findViewUpgrade(
+        ViewCommands.compileSchema(fixture.getCatalog()), getView(viewName), DdlFixture.ANALYZER);
   }
 
   private void storeChangedType() {
