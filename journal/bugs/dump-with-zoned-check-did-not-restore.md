@@ -12,7 +12,7 @@ A restore evaluates each check in UTC, at its own time.
 
 The dump evaluates the checks that may read a time, in UTC, for now and for 36,500 days later, and writes those that a row violates as `NOT VALID`, after the rows. Recording the writer's zone would not do, since writers differ. Making all such checks `NOT VALID` would change the many that hold, such as `created_at <= now()`.
 
-Cost: one more scan of each table with such a check. Open: a domain's check, which cannot be `NOT VALID`.
+Cost: one more scan of each table with such a check. A domain's check needed [another fix](domain-check-stopped-a-restore.md).
 
 ## Test
 

@@ -26,11 +26,21 @@ public record Domain(
   /** The name by which a check reads the value. */
   public static final String VALUE_NAME = "value";
 
-  /** {@code expression} is SQL text. */
-  public record Check(int id, String name, String expression) {}
+  /**
+   * A CHECK constraint.
+   *
+   * @param expression SQL text
+   * @param notValid whether stored values may violate it
+   */
+  public record Check(int id, String name, String expression, @Since(6) boolean notValid) {}
 
   public boolean hasConstraints() {
     return notNull || !checks.isEmpty();
+  }
+
+  /** Returns the domain without the checks that its stored values may violate. */
+  public Domain selectValidatedChecks() {
+    return withChecks(checks.stream().filter(check -> !check.notValid));
   }
 
   public Domain withName(String newName) {

@@ -7,7 +7,6 @@ import io.kindb.cli.backup.Dump;
 import io.kindb.cli.backup.Restore;
 import io.kindb.cli.client.LockSession;
 import io.kindb.cli.client.SqlSession;
-import io.kindb.testing.ExpectedFailure;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
@@ -339,7 +338,6 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure("a restore evaluates a domain's CHECK in UTC, and it cannot be NOT VALID")
   void restoresDomainCheckThatDependsOnTheTimeZone() throws Exception {
     runSql(
         """
@@ -348,6 +346,46 @@ class DumpTest {
         CREATE TABLE t (a night);
         INSERT INTO t VALUES ('2020-01-01 01:00')""");
     assertSameAfterRestore("SELECT count(*) FROM t");
+  }
+
+  @Test
+  void keepsOnlyTheDomainChecksValidatedThatAllRowsSatisfy() throws Exception {
+    runSql(
+        """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE DOMAIN "Night" AS timestamptz CONSTRAINT zoned CHECK (VALUE::time < '12:00')
+          CONSTRAINT past CHECK (VALUE < now());
+        CREATE DOMAIN deadline AS date CONSTRAINT future CHECK (VALUE > current_date);
+        CREATE DOMAIN unused AS date CONSTRAINT unused CHECK (VALUE > current_date);
+        CREATE DOMAIN amount AS int;
+        CREATE TABLE t (a "Night", "B" "Night", c deadline, d amount, CONSTRAINT dated CHECK ("B"::date > '2019-12-31'));
+        CREATE VIEW v AS SELECT * FROM t;
+        INSERT INTO t VALUES (NULL, '2020-01-01 01:00', current_date + 2, -1);
+        ALTER DOMAIN amount ADD CONSTRAINT positive CHECK (VALUE > 0) NOT VALID""");
+
+    restoreDump(createDump());
+    assertSameAfterRestore("SELECT t::text FROM t");
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
+        .isEqualTo("dated=false future=false past=true positive=false unused=true zoned=false");
+    assertThatThrownBy(() -> runSql("INSERT INTO t (c) VALUES ('2020-01-01')"))
+        .hasMessageContaining("future");
+  }
+
+  @Test
+  void dumpsChecksThatReadTheUserOrASettingAsNotValid() throws Exception {
+    runSql(
+        """
+        SET app.tenant = 'a';
+        CREATE DOMAIN tenant AS text CONSTRAINT own_tenant CHECK (VALUE = current_setting('app.tenant'));
+        CREATE TABLE t (a tenant, "user" text, CONSTRAINT own_row CHECK ("user" = current_user),
+          CONSTRAINT configured CHECK (a = current_setting('app.tenant')), CONSTRAINT named CHECK ("user" <> 'user'));
+        INSERT INTO t VALUES ('a', current_user)""");
+
+    assertSameAfterRestore("SELECT t::text FROM t");
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
+        .isEqualTo("configured=false named=true own_row=false own_tenant=false");
   }
 
   @Test

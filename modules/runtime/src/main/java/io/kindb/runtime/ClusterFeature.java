@@ -143,6 +143,10 @@ public enum ClusterFeature {
 
   /** Partitions retain the rows that deletes remove, so that a delete can be undone. */
   UNDO(5),
+
+  /** A check of a domain can be NOT VALID. */
+  UNVALIDATED_DOMAIN_CHECKS(6),
+
   /** The answers to a batch of reads carry the node's clock, and a bound of each row's vote. */
   VOTE_BOUNDS(5),
 

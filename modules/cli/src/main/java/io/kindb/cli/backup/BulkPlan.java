@@ -29,7 +29,7 @@ final class BulkPlan {
   private static final Pattern INDEPENDENT_STATEMENT =
       Pattern.compile(
           "COPY |SELECT pg_catalog\\.setval\\(|SET default_table|COMMENT ON |CREATE (?:CONSTRAINT )?TRIGGER "
-              + "|GRANT |REVOKE |CREATE OR REPLACE VIEW |ALTER TABLE (?:ONLY )?"
+              + "|GRANT |REVOKE |CREATE OR REPLACE VIEW |ALTER (?:DOMAIN|TABLE) (?:ONLY )?"
               + NAME
               + "\\s+(?:DISABLE TRIGGER|ADD CONSTRAINT "
               + NAME

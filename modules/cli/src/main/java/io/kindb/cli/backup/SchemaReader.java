@@ -52,18 +52,6 @@ final class SchemaReader {
         'CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
       FROM pg_catalog.pg_constraint WHERE contypid = 0""";
 
-  private static final String DOMAINS_QUERY =
-      """
-      SELECT oid, concat('CREATE DOMAIN public.', quote_ident(typname), ' AS ', format_type(typbasetype, typtypmod),
-        CASE WHEN typnotnull THEN ' NOT NULL' END)
-      FROM pg_catalog.pg_type WHERE typtype = 'd'""";
-
-  /** A default may call a function, which may follow the tables that use the domain. */
-  private static final String DOMAIN_DEFAULTS_QUERY =
-      """
-      SELECT 'ALTER DOMAIN public.' || quote_ident(typname) || ' SET DEFAULT ' || typdefault
-      FROM pg_catalog.pg_type WHERE typtype = 'd' AND typdefault IS NOT NULL""";
-
   private static final String INDEX_CONSTANTS_QUERY =
       "SELECT quote_literal(indexrelid::regclass::text) || '::regclass' FROM pg_catalog.pg_index WHERE NOT indisprimary";
 
@@ -105,6 +93,7 @@ final class SchemaReader {
   private final SequenceDefinitions sequences;
   private final List<String> viewCreations;
   private final RoutineStatements routines;
+  private final DomainStatements domains;
   private final Map<ColumnId, String> defaultsByColumn;
   private final List<TableConstraint> constraints;
   private final SequencedMap<Long, DumpTable> tablesByOid = new LinkedHashMap<>();
@@ -127,6 +116,7 @@ final class SchemaReader {
         snapshot.queryRows(
             CONSTRAINTS_QUERY, row -> readConstraint(row, indexConstants, violatedCheckOids));
     routines = RoutineStatements.readStatements(snapshot);
+    domains = DomainStatements.readStatements(snapshot, violatedCheckOids);
     constraints.sort(Comparator.comparingLong(TableConstraint::oid));
     var columnsByOid = new HashMap<Long, List<DumpTable.DumpColumn>>();
     snapshot.queryRows(COLUMNS_QUERY, row -> Map.entry(row.getLong(1), readColumn(row))).stream()
@@ -199,7 +189,7 @@ final class SchemaReader {
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
     var statements = new ArrayList<>(formatEnums());
-    statements.addAll(formatDomains());
+    statements.addAll(domains.creations());
     statements.addAll(routines.scalarFunctions());
     statements.addAll(sequences.formatCreations());
     Map<Long, List<TableConstraint>> constraintsByOid =
@@ -210,7 +200,7 @@ final class SchemaReader {
       statements.add(formatTable(table, constraintsByOid.getOrDefault(table.oid(), List.of())));
     }
     statements.addAll(routines.rowFunctions());
-    statements.addAll(snapshot.queryStrings(DOMAIN_DEFAULTS_QUERY).stream().sorted().toList());
+    statements.addAll(domains.defaults());
     for (DumpTable table : tablesByOid.values()) {
       for (DumpTable.DumpColumn column : table.columns()) {
         sequences.formatAlteration(table, column).ifPresent(statements::add);
@@ -249,6 +239,7 @@ final class SchemaReader {
         formatDefault(table, column, SchemaReader::isSetLast).ifPresent(statements::add);
       }
     }
+    statements.addAll(domains.unvalidatedChecks());
     statements.addAll(routines.triggers());
 
     return statements;
@@ -286,22 +277,6 @@ final class SchemaReader {
             row ->
                 "CREATE TYPE public.%s AS ENUM (%s)"
                     .formatted(row.getString(2), labelsByOid.getOrDefault(row.getLong(1), "")))
-        .stream()
-        .sorted()
-        .toList();
-  }
-
-  private List<String> formatDomains() throws SQLException {
-    Map<Long, String> checksByOid =
-        snapshot
-            .queryRows(
-                "SELECT contypid, ' CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint WHERE contypid <> 0",
-                row -> Map.entry(row.getLong(1), row.getString(2)))
-            .stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, String::concat));
-    return snapshot
-        .queryRows(
-            DOMAINS_QUERY, row -> row.getString(2) + checksByOid.getOrDefault(row.getLong(1), ""))
         .stream()
         .sorted()
         .toList();

@@ -1,5 +1,7 @@
 package io.kindb.cli.backup;
 
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,17 +13,26 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Finds the validated CHECK constraints that a restore would find violated. A row has satisfied its
- * check in the time zone and at the time of its write, but a restore runs in UTC, and later.
+ * Finds the validated CHECK constraints of tables and domains that a restore would find violated. A
+ * row has satisfied them in the session of its write, but a restore runs in another, in UTC, and later.
  */
 final class SessionDependentChecks {
-  private static final String CHECKS_QUERY =
+  private static final String TABLE_CHECKS_QUERY =
       """
       SELECT oid, conrelid, conrelid::regclass::text, pg_get_expr(conbin, conrelid), conkey
       FROM pg_catalog.pg_constraint WHERE contype = 'c' AND contypid = 0 AND convalidated""";
 
-  private static final String ZONED_COLUMNS_QUERY =
-      "SELECT attrelid, attnum FROM pg_catalog.pg_attribute WHERE attnum > 0 AND format_type(atttypid, NULL) LIKE '% with time zone%'";
+  private static final String DOMAIN_CHECKS_QUERY =
+      "SELECT oid, contypid, pg_get_expr(conbin, 0) FROM pg_catalog.pg_constraint WHERE contypid <> 0 AND convalidated";
+
+  /** Precedes the OID of a domain. Only the columns of tables have domains. */
+  private static final String DOMAIN_VALUES_QUERY =
+      """
+      SELECT concat('(SELECT ', quote_ident(attname), ' AS value FROM ', attrelid::regclass::text, ') AS domain_values')
+      FROM pg_catalog.pg_attribute WHERE attnum > 0 AND atttypid =\s""";
+
+  private static final String ZONED_TYPES_QUERY =
+      "SELECT oid FROM pg_catalog.pg_type WHERE format_type(CASE typtype WHEN 'd' THEN typbasetype ELSE oid END, NULL) LIKE '% with time zone%'";
 
   /** The form with one argument, which reads the current date. */
   private static final String CURRENT_AGE =
@@ -37,40 +48,80 @@ final class SessionDependentChecks {
       Pattern.compile(
           "(?i)\\bnow\\(|current_(date|time)|localtime|_timestamp|timestamptz|timetz|time ?zone|\\bage\\(|date_trunc\\(|to_char\\(");
 
-  private record Check(
-      long oid, long tableOid, String tableName, String expression, List<Number> columnNumbers) {}
+  /** Matches what the session of a restore may lack, or have with another value. */
+  private static final Pattern SESSION_VALUE =
+      Pattern.compile(
+          "(?i)'[^']*+'|(?<value>\\b(?:(?:current_(?:setting|database|schemas?|user)|session_user)\"?\\(|(?<!\")(?:current_(?:user|role|catalog|schema)|session_user|user)\\b))|\"[^\"]*+\"");
+
+  /** {@code source} is the FROM item whose rows {@code expression} must accept. */
+  private record Check(long oid, String source, String expression) {}
+
+  private record DomainCheck(long oid, long domainOid, String expression) {}
 
   private SessionDependentChecks() {}
 
-  /** Returns their OIDs. It reads each table that has a check of a time, usually once. */
+  /**
+   * Returns their OIDs. It reads each table that has such a check, usually once, and once more for
+   * each column whose domain has one.
+   */
   static Set<Long> findViolatedOids(DumpSnapshotReader snapshot) throws SQLException {
-    Set<ColumnId> zonedColumns =
-        Set.copyOf(snapshot.queryRows(ZONED_COLUMNS_QUERY, ColumnId::readFrom));
-    Map<String, List<Check>> checksByTableName =
-        snapshot
-            .queryRows(
-                CHECKS_QUERY,
-                row ->
-                    new Check(
-                        row.getLong(1),
-                        row.getLong(2),
-                        row.getString(3),
-                        row.getString(4),
-                        row.getArray(5) == null
-                            ? List.of()
-                            : List.of((Number[]) row.getArray(5).getArray())))
-            .stream()
-            .filter(check -> dependsOnSession(check, zonedColumns))
-            .collect(Collectors.groupingBy(Check::tableName));
+    Set<Long> zonedTypeOids =
+        Set.copyOf(snapshot.queryRows(ZONED_TYPES_QUERY, row -> row.getLong(1)));
+    Map<String, List<Check>> checksBySource =
+        Stream.concat(listTableChecks(snapshot, zonedTypeOids).stream(), listDomainChecks(snapshot, zonedTypeOids).stream())
+            .collect(Collectors.groupingBy(Check::source));
     var oids = new HashSet<Long>();
-    for (List<Check> checks : checksByTableName.values()) {
+    for (List<Check> checks : checksBySource.values()) {
       oids.addAll(testChecks(snapshot, checks));
     }
     return oids;
   }
 
+  private static List<Check> listTableChecks(DumpSnapshotReader snapshot, Set<Long> zonedTypeOids)
+      throws SQLException {
+    var zonedColumns = new HashSet<ColumnId>();
+    snapshot.queryRows(
+        "SELECT attrelid, attnum, atttypid FROM pg_catalog.pg_attribute WHERE attnum > 0",
+        row -> zonedTypeOids.contains(row.getLong(3)) && zonedColumns.add(ColumnId.readFrom(row)));
+    var checks = new ArrayList<Check>();
+    snapshot.queryRows(
+        TABLE_CHECKS_QUERY,
+        row -> {
+          long tableOid = row.getLong(2);
+          boolean readsZonedColumn =
+              row.getArray(5) != null
+                  && Stream.of((Number[]) row.getArray(5).getArray())
+                      .map(number -> new ColumnId(tableOid, number.intValue()))
+                      .anyMatch(zonedColumns::contains);
+          return dependsOnSession(row.getString(4), readsZonedColumn)
+              && checks.add(new Check(row.getLong(1), row.getString(3), row.getString(4)));
+        });
+    return checks;
+  }
+
+  /** Returns each check once for each column of its domain. */
+  private static List<Check> listDomainChecks(DumpSnapshotReader snapshot, Set<Long> zonedTypeOids)
+      throws SQLException {
+    Map<Long, List<DomainCheck>> checksByDomainOid =
+        snapshot
+            .queryRows(
+                DOMAIN_CHECKS_QUERY,
+                row -> new DomainCheck(row.getLong(1), row.getLong(2), row.getString(3)))
+            .stream()
+            .filter(
+                check -> dependsOnSession(check.expression, zonedTypeOids.contains(check.domainOid)))
+            .collect(Collectors.groupingBy(DomainCheck::domainOid));
+    var checks = new ArrayList<Check>();
+    for (var entry : checksByDomainOid.entrySet()) {
+      for (String source : snapshot.queryStrings(DOMAIN_VALUES_QUERY + entry.getKey())) {
+        entry.getValue().forEach(check -> checks.add(new Check(check.oid, source, check.expression)));
+      }
+    }
+    return checks;
+  }
+
   /**
-   * Returns the OIDs of the violated ones among the {@code checks} of one table. A check that
+   * Returns the OIDs of the violated ones among the {@code checks} of one source. A check that
    * raises a data exception, such as an overflow of the later time, would also stop a restore.
    */
   private static List<Long> testChecks(DumpSnapshotReader snapshot, List<Check> checks)
@@ -79,7 +130,7 @@ final class SessionDependentChecks {
         checks.stream()
             .map(SessionDependentChecks::formatViolation)
             .collect(
-                Collectors.joining(", ", "SELECT ARRAY[", "] FROM " + checks.getFirst().tableName));
+                Collectors.joining(", ", "SELECT ARRAY[", "] FROM " + checks.getFirst().source));
     Optional<Boolean[]> violations =
         snapshot.tryQueryRow(query, row -> (Boolean[]) row.getArray(1).getArray());
     var oids = new ArrayList<Long>();
@@ -95,16 +146,31 @@ final class SessionDependentChecks {
   }
 
   /** A check that names a relation may not resolve in the dump's session. */
-  private static boolean dependsOnSession(Check check, Set<ColumnId> zonedColumns) {
-    return !check.expression.contains("::regclass")
-        && (TIME_EXPRESSION.matcher(check.expression).find()
-            || check.columnNumbers.stream()
-                .map(number -> new ColumnId(check.tableOid, number.intValue()))
-                .anyMatch(zonedColumns::contains));
+  private static boolean dependsOnSession(String expression, boolean readsZonedColumn) {
+    return !expression.contains("::regclass")
+        && (readsZonedColumn
+            || TIME_EXPRESSION.matcher(expression).find()
+            || readsSessionValue(expression));
   }
 
-  /** Tests the rows now, and after 36,500 days, which stand for the time of any restore. */
+  private static boolean readsSessionValue(String expression) {
+    Matcher matcher = SESSION_VALUE.matcher(expression);
+    while (matcher.find()) {
+      if (matcher.group("value") != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Tests the rows now, and after 36,500 days, which stand for the time of any restore. Any row may
+   * fail a check that reads the user, the database or a setting.
+   */
   private static String formatViolation(Check check) {
+    if (readsSessionValue(check.expression)) {
+      return "count(*) > 0";
+    }
     String laterExpression =
         CURRENT_TIME
             .matcher(check.expression)

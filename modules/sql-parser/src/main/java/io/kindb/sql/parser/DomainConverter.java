@@ -1,5 +1,6 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALID;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CHECK;
@@ -83,7 +84,13 @@ final class DomainConverter {
 
   private static AlterAction readAction(SyntaxNode node) {
     if (node.acceptTokens(ADD)) {
-      return node.readRule(RULE_domain_constraint, DomainConverter::convertConstraint);
+      AlterAction action =
+          node.readRule(RULE_domain_constraint, DomainConverter::convertConstraint);
+      return action instanceof AlterAction.AddConstraint(TableConstraint.Check check)
+              && node.acceptTokens(NOT, VALID)
+          ? new AlterAction.AddConstraint(
+              new TableConstraint.Check(check.name(), check.condition(), /* notValid= */ true))
+          : action;
     }
     return switch (node.peekRule()) {
       case RULE_drop_constraint -> node.readNextRule(AlterConverter::convertDropConstraint);

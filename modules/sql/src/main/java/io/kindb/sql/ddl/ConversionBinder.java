@@ -1,5 +1,7 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.sql.expression.TypeCoercer;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
@@ -47,7 +49,23 @@ final class ConversionBinder {
     if (!ColumnTypes.isAssignable(bound.type(), column.type())) {
       throw createCastError(column, expression);
     }
-    return binder.getCoercer().coerceToColumn(bound, column);
+    TypeCoercer coercer = binder.getCoercer();
+    Domain domain = column.domain();
+    return domain != null && column.isVisible() && readsValueOfDomain(expression, domain)
+        ? coercer.testDomain(coercer.coerceToBaseType(bound, column), domain.selectValidatedChecks())
+        : coercer.coerceToColumn(bound, column);
+  }
+
+  /** A value that already has {@code domain} need not satisfy its NOT VALID checks. */
+  private boolean readsValueOfDomain(Expression expression, Domain domain) {
+    return expression instanceof Expression.ColumnReference reference
+        && sourceColumns.stream()
+            .anyMatch(
+                source ->
+                    source.isVisible()
+                        && source.name().equals(reference.name())
+                        && source.domain() != null
+                        && source.domain().id() == domain.id());
   }
 
   /** Returns the columns whose enum types an assignment to {@code column} can name. */

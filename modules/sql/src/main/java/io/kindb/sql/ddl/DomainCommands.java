@@ -34,7 +34,8 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
         Domain altered = applyAction(domain, action);
         replaceDomain(
             altered,
-            altered.checks().size() > domain.checks().size()
+            altered.selectValidatedChecks().checks().size()
+                    > domain.selectValidatedChecks().checks().size()
                 || (altered.notNull() && !domain.notNull()));
       }
       case DomainCommand.RenameDomain(QualifiedName name, String newName) -> {
@@ -93,7 +94,14 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
       }
       case AlterAction.ValidateConstraint(String name) -> {
         checkConstraintExists(domain, name, false);
-        yield domain;
+        yield domain.withChecks(
+            domain.checks().stream()
+                .map(
+                    check ->
+                        check.name().equals(name)
+                            ? new Domain.Check(
+                                check.id(), name, check.expression(), /* notValid= */ false)
+                            : check));
       }
       default ->
           throw new IllegalArgumentException(
@@ -102,6 +110,9 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
   }
 
   private Domain addCheck(Domain domain, TableConstraint.Check check) {
+    if (check.notValid()) {
+      draft.checkFeature(ClusterFeature.UNVALIDATED_DOMAIN_CHECKS, "NOT VALID on a domain");
+    }
     String name = check.name() != null ? check.name() : domain.name() + "_check";
     for (int suffix = 1; check.name() == null && hasCheck(domain, name); suffix++) {
       name = domain.name() + "_check" + suffix;
@@ -125,7 +136,8 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
         new Domain.Check(
             draft.allocateId(),
             name,
-            expressions.formatCheck(table, checkSelfContained(check.condition())));
+            expressions.formatCheck(table, checkSelfContained(check.condition())),
+ check.notValid());
     return domain.withChecks(Stream.concat(domain.checks().stream(), Stream.of(added)));
   }
 

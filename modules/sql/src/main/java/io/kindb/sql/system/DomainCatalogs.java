@@ -40,7 +40,8 @@ final class DomainCatalogs {
         .addConstants(SqlType.OID, Namespace.PUBLIC.oid(), "connamespace")
         .addConstants(SqlType.INTERNAL_CHAR, "c", "contype")
         .addConstants(SqlType.BOOLEAN, false, "condeferrable", "condeferred", "connoinherit")
-        .addConstants(SqlType.BOOLEAN, true, "convalidated", "conislocal")
+        .addColumn("convalidated", SqlType.BOOLEAN, row -> !row.check.notValid())
+        .addConstants(SqlType.BOOLEAN, true, "conislocal")
         .addConstants(SqlType.OID, 0, "conrelid", "conparentid", "conindid", "confrelid")
         .addColumn("contypid", SqlType.OID, row -> row.domain.id())
         .addConstants(SqlType.INTERNAL_CHAR, " ", "confupdtype", "confdeltype", "confmatchtype")
@@ -76,7 +77,7 @@ final class DomainCatalogs {
     return streamChecks(context.getCatalog())
         .filter(row -> row.check.id() == oid)
         .findFirst()
-        .map(row -> "CHECK " + DefinitionFormatter.formatCondition(row.check.expression(), pretty));
+        .map(row -> "CHECK " + DefinitionFormatter.formatCondition(row.check.expression(), pretty) + (row.check.notValid() ? " NOT VALID" : ""));
   }
 
   private static Stream<Domain> streamDomains(Catalog catalog) {
