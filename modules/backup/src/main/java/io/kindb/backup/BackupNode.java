@@ -1,20 +1,25 @@
 package io.kindb.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.backup.archive.Archive;
 import io.kindb.backup.archive.ArchiveWriter;
 import io.kindb.backup.archive.ObjectStore;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.backup.protocol.Ownership;
 import io.kindb.backup.protocol.TaskTable;
 import io.kindb.backup.restore.ClusterRestore;
 import io.kindb.backup.restore.RestoredStore;
 import io.kindb.backup.upload.BackupCoordinator;
 import io.kindb.backup.upload.BaseUpload;
 import io.kindb.backup.upload.LogUpload;
+import io.kindb.backup.upload.OwnershipFile;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.PartitionHost;
 import io.kindb.replication.Replica;
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.LoopCalls;
@@ -45,6 +50,9 @@ public final class BackupNode {
   private final RestoredStore restoredStore;
   private final TaskTable tasks;
   private @Nullable BackupCoordinator coordinator;
+
+  /** Null until the store is open. */
+  private @Nullable OwnershipFile ownershipFile;
 
   /**
    * Blocks on the disk. {@code gateway} is that of loop 0, and each loop has one of {@code
@@ -82,7 +90,9 @@ public final class BackupNode {
                                 : Promise.failed(failure)));
     control.addLeadershipListener(
         leadership -> {
-          coordinator = new BackupCoordinator(runtime, gateway, leadership, stores);
+          coordinator =
+              new BackupCoordinator(
+                  runtime, gateway, leadership, stores, requireNonNull(ownershipFile));
           coordinator.start();
         });
   }
@@ -90,6 +100,16 @@ public final class BackupNode {
   /** Must complete between the node's joining and the opening of its replicas. */
   public Promise<Unit> prepareStorage() {
     return restoredStore.joinCluster(control.getClusterId());
+  }
+
+  /** Blocks on the disk. Must precede {@link ControlNode#start}. */
+  public void openOwnershipFile(ReplicationNode replication) {
+    ownershipFile =
+        new OwnershipFile(
+            runtime.getDisk(),
+            runtime.getNetwork().getLocalAddress(),
+            replication.isFirstBoot(),
+            replication.hasUnreportedRestore());
   }
 
   /** Yields nothing if no coordinator answers. */
@@ -109,6 +129,12 @@ public final class BackupNode {
           runCommand((BackupRequest.Command) command);
       case BackupRequest.ReadClock _ ->
           Promise.of(new BackupResponse.ClockReading(runtime.getWallClockMicros()));
+      case BackupRequest.MergeOwnership(Ownership ownership) ->
+          ownershipFile == null
+              ? Promise.of(new BackupResponse.Pending())
+              : ownershipFile
+                  .raiseOwnership(loop, ownership)
+                  .map(BackupResponse.MergedOwnership::new);
       case BackupRequest.Task task -> tasks.pollTask(task, () -> runTask(task));
     };
   }

@@ -15,6 +15,8 @@ import io.kindb.cli.client.CommandException;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -108,6 +110,12 @@ final class BackupCommand {
             "How far back a restore can go. Default: that of the backup at the URL, or 7d for a new one.")
     @Nullable Long retentionSeconds;
 
+    @Option(
+        names = "--force",
+        description =
+            "Continue the backup at the URL although all nodes were copied or moved. Only for a cluster that has replaced the original.")
+    boolean isForced;
+
     @Override
     protected void execute() throws InterruptedException {
       if (retentionSeconds != null && retentionSeconds == 0) {
@@ -117,10 +125,13 @@ final class BackupCommand {
         int clusterVersion = client.fetchStatus().clusterVersion();
         if (!ClusterFeature.CHANGE_LOG.isActiveIn(clusterVersion)) {
           throw new CommandException("a backup needs every node to run this release");
+        } else if (isForced && !ClusterFeature.BACKUP_OWNERSHIP.isActiveIn(clusterVersion)) {
+          throw new CommandException("--force needs every node to run this release");
         }
         BackupResponse.Status status =
             sendCommand(
-                client, new BackupRequest.Start(url, selectRetention(client, clusterVersion)));
+                client,
+                new BackupRequest.Start(url, selectRetention(client, clusterVersion), isForced));
         for (long progressNanos = System.nanoTime(); !status.isRangeOpen(); ) {
           if (!status.isRunning()) {
             throw new CommandException("the backup was stopped before it was restorable");
@@ -271,7 +282,19 @@ final class BackupCommand {
       ArchiveIndex index = archive.readIndex();
       index.getLatestCut();
       var verifier = new ArchiveVerifier(archive);
-      index.listRestorableBases().forEach(verifier::verifyBase);
+      var problems = new LinkedHashSet<String>();
+      var intactRanges = new ArrayList<RestorableRange>();
+      for (ArchiveIndex.Base base : index.listRestorableBases()) {
+        List<String> baseProblems = verifier.listProblems(base);
+        problems.addAll(baseProblems);
+        if (baseProblems.isEmpty()) {
+          intactRanges.add(base.range());
+        }
+      }
+      if (!problems.isEmpty()) {
+        intactRanges.forEach(range -> printLine("A base and its log are intact from %s", range));
+        throw new CommandException("%s", String.join(System.lineSeparator(), problems));
+      }
       printLine("All %d objects are intact.", verifier.getObjectCount());
       printRanges(this, index.listRanges());
     }

@@ -120,6 +120,34 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void verifyNamesEveryDamagedObjectAndTheIntactBases() throws Exception {
+    Path archive = directory.resolve("archive");
+    String url = "file://" + archive;
+    assertCommand(0, "is running", listStartArguments("source", source, 1, "--partitions", 4));
+    Object host = source.getAddress(0);
+    loadRows();
+    assertCommand(0, "is running", "backup", "start", "--host", host, "--to", url);
+    assertCommand(0, "is stopped", "backup", "stop", "--host", host);
+    List<Path> chunks;
+    try (Stream<Path> files = Files.walk(archive.resolve("base"))) {
+      chunks =
+          files.filter(file -> Files.isRegularFile(file) && !file.endsWith("manifest")).toList();
+    }
+    assertCommand(0, "is running", "backup", "start", "--host", host, "--to", url);
+    Files.delete(chunks.getFirst());
+    Files.writeString(chunks.getLast(), "damaged");
+
+    TestCluster.Result result = TestCluster.runCommand("backup", "verify", "--from", url);
+
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output())
+        .contains(
+            archive.relativize(chunks.getFirst()).toString(),
+            archive.relativize(chunks.getLast()).toString())
+        .containsOnlyOnce("A base and its log are intact from");
+  }
+
+  @Test
   void stopFailsWithoutTheLatestWritesUnlessItIsForced() throws Exception {
     Path archive = directory.resolve("archive");
     Path moved = directory.resolve("moved");

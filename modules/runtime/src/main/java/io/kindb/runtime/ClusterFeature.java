@@ -18,6 +18,9 @@ public enum ClusterFeature {
   /** A backup's retention can be omitted, and its stop can be cancelled or forced. */
   BACKUP_COMMAND_OPTIONS(6),
 
+  /** Nodes tell each other whether their cluster is a copy, and a backup names its owner. */
+  BACKUP_OWNERSHIP(6),
+
   /** A list of deletes omits the roots that exceed its size, which are then read in pages. */
   BOUNDED_DELETE_LISTS(6),
 

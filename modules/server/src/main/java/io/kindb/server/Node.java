@@ -341,6 +341,7 @@ public final class Node implements AutoCloseable {
 
   private Promise<Unit> startControl(ReplicationNode opened) {
     replication = opened;
+    backup.openOwnershipFile(opened);
     return control.start(
         opened, gateways, sql.getRowEvaluator(), runtime.getMemoryBudget().getCacheBytes());
   }

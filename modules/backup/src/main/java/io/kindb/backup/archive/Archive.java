@@ -136,7 +136,7 @@ public final class Archive {
     for (long end = endTimestamp; end > startTimestamp; ) {
       Long start = startsByEnd.remove(end);
       if (start == null) {
-        throw new BackupException(
+        throw new BackupException.Damage(
             "the backup at %s lacks the log before %s", url, Timestamps.toInstant(end));
       }
       intervals.add(new LogInterval(start, end));
@@ -177,7 +177,7 @@ public final class Archive {
   private <T> T decodeObject(String name, byte @Nullable [] object, Codec<T> codec) {
     byte[] content = object == null ? null : ObjectFormat.openContent(name, object);
     if (content == null) {
-      throw new BackupException(
+      throw new BackupException.Damage(
           "object %s of the backup at %s is %s", name, url, object == null ? "missing" : "corrupt");
     }
     try {

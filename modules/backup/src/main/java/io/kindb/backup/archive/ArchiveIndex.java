@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  * @param bases oldest first
  * @param retentionSeconds 0 if the cluster has not recorded it
  * @param clockSteps oldest first
+ * @param ownerId random, and different for a cluster and its copies, which share {@code clusterId}.
+ *     It is 0 if the owner's first backup preceded cluster version 6
  */
 public record ArchiveIndex(
     long clusterId,
@@ -22,7 +24,8 @@ public record ArchiveIndex(
     long timestamp,
     List<Base> bases,
     @Since(6) long retentionSeconds,
-    @Since(6) List<ClockStep> clockSteps) {
+    @Since(6) List<ClockStep> clockSteps,
+    @Since(6) long ownerId) {
   /** Bounds the index. */
   private static final int MAX_CLOCK_STEP_COUNT = 256;
 
@@ -97,12 +100,17 @@ public record ArchiveIndex(
 
   public ArchiveIndex withTimestamp(long newTimestamp) {
     return new ArchiveIndex(
-        clusterId, partitionCount, newTimestamp, bases, retentionSeconds, clockSteps);
+        clusterId, partitionCount, newTimestamp, bases, retentionSeconds, clockSteps, ownerId);
+  }
+
+  public ArchiveIndex withOwnerId(long newOwnerId) {
+    return new ArchiveIndex(
+        clusterId, partitionCount, timestamp, bases, retentionSeconds, clockSteps, newOwnerId);
   }
 
   public ArchiveIndex withRetention(long newRetentionSeconds) {
     return new ArchiveIndex(
-        clusterId, partitionCount, timestamp, bases, newRetentionSeconds, clockSteps);
+        clusterId, partitionCount, timestamp, bases, newRetentionSeconds, clockSteps, ownerId);
   }
 
   /** At the limit, the oldest two steps become one, which includes the period between them. */
@@ -112,7 +120,8 @@ public record ArchiveIndex(
     if (steps.size() > MAX_CLOCK_STEP_COUNT) {
       steps.addFirst(new ClockStep(steps.removeFirst().before(), steps.removeFirst().after()));
     }
-    return new ArchiveIndex(clusterId, partitionCount, timestamp, bases, retentionSeconds, steps);
+    return new ArchiveIndex(
+        clusterId, partitionCount, timestamp, bases, retentionSeconds, steps, ownerId);
   }
 
   public ArchiveIndex withBase(Base base) {
@@ -183,6 +192,7 @@ public record ArchiveIndex(
                 step ->
                     !list.isEmpty()
                         && step.after().timestamp() > list.getFirst().range.earliestTimestamp())
-            .toList());
+            .toList(),
+        ownerId);
   }
 }

@@ -29,14 +29,22 @@ public sealed interface BackupRequest {
     long taskId();
   }
 
-  /** Starts a backup, or changes the retention of the one that runs to {@code url}. */
+  /**
+   * Starts a backup, or changes the retention of the one that runs to {@code url}.
+   *
+   * @param isForced whether the operator declares this cluster to be the backup's owner
+   */
   @Tag(1)
-  record Start(String url, long retentionSeconds) implements Command {
+  record Start(String url, long retentionSeconds, @Since(6) boolean isForced) implements Command {
     /** Keeps the retention of the backup at the URL. Needs cluster version 6. */
     public static final long STORED_RETENTION = 0;
 
     /** The retention of a new backup whose request has {@link #STORED_RETENTION}. */
     public static final long DEFAULT_RETENTION_SECONDS = 7 * 86_400;
+
+    public Start(String url, long retentionSeconds) {
+      this(url, retentionSeconds, false);
+    }
   }
 
   /** Ends the backup once every write before this request is restorable. */
@@ -66,6 +74,11 @@ public sealed interface BackupRequest {
   @Tag(7)
   @Since(6)
   record ReadClock() implements BackupRequest {}
+
+  /** Raises the node's ownership to {@code ownership}. Yields {@code MergedOwnership}. */
+  @Tag(8)
+  @Since(6)
+  record MergeOwnership(Ownership ownership) implements BackupRequest {}
 
   /** The backup that a task writes to. {@code chainId} is its holder id in the change logs. */
   record Destination(String url, long clusterId, long chainId) {}

@@ -49,6 +49,10 @@ public sealed interface BackupResponse {
   @Since(6)
   record ClockReading(long wallClockMicros) implements BackupResponse {}
 
+  @Tag(6)
+  @Since(6)
+  record MergedOwnership(Ownership ownership) implements BackupResponse {}
+
   /** For a log, the offsets are the sums over the partitions at both ends of the interval. */
   @Tag(10)
   record Uploaded(List<DataObject> objects, long startOffset, long endOffset)

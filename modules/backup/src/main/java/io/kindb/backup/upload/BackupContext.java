@@ -52,6 +52,7 @@ final class BackupContext {
   final Gateway gateway;
   final EventLoop loop;
   final MetadataLeadership leadership;
+  final OwnershipExchange ownership;
 
   private final NodeRuntime runtime;
   private final ObjectStore.Factory stores;
@@ -76,12 +77,14 @@ final class BackupContext {
       NodeRuntime runtime,
       Gateway gateway,
       MetadataLeadership leadership,
-      ObjectStore.Factory stores) {
+      ObjectStore.Factory stores,
+      OwnershipFile ownershipFile) {
     this.runtime = runtime;
     this.gateway = gateway;
     this.leadership = leadership;
     this.stores = stores;
     loop = gateway.loop();
+    ownership = new OwnershipExchange(gateway, leadership, ownershipFile);
     byte[] storedState = leadership.getUnloggedState().backupState();
     state =
         storedState == null
@@ -178,17 +181,29 @@ final class BackupContext {
   }
 
   /**
-   * Runs {@code access} to the current destination on a worker thread. Fails when the backup stops,
-   * so that a call that hangs does not delay the next backup.
+   * Runs {@code access} to the current destination on a worker thread, unless this cluster may be a
+   * copy. Fails when the backup stops, so that a call that hangs does not delay the next backup.
    */
   <T> Promise<T> accessArchive(Function<ArchiveWriter, T> access) {
-    Archive archive = openArchive(getState().url());
+    String url = getState().url();
+    Archive archive = openArchive(url);
     ExpectedIndex expected = getExpectedIndex();
     var writer = new ArchiveWriter(archive, () -> expected.checkIndex(archive));
     var result = new Promise<T>();
     Runnable abortAction = () -> result.fail(new ChainEndedException());
     abortActions.add(abortAction);
-    loop.executeBlocking(() -> access.apply(writer))
+    ownership
+        .confirmOwnership()
+        .then(
+            isOwner -> {
+              // After a stop, the ownership may be that of the next backup's destination.
+              if (!expected.equals(expectedIndex)) {
+                throw new ChainEndedException();
+              } else if (!isOwner) {
+                throw OwnershipExchange.createRefusal(url);
+              }
+              return loop.executeBlocking(() -> access.apply(writer));
+            })
         .andFinally(() -> abortActions.remove(abortAction))
         .forwardTo(result);
     return result;

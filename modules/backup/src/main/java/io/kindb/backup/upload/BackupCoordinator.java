@@ -71,9 +71,10 @@ public final class BackupCoordinator {
       NodeRuntime runtime,
       Gateway gateway,
       MetadataLeadership leadership,
-      ObjectStore.Factory stores) {
+      ObjectStore.Factory stores,
+      OwnershipFile ownershipFile) {
     this.leadership = leadership;
-    context = new BackupContext(runtime, gateway, leadership, stores);
+    context = new BackupContext(runtime, gateway, leadership, stores, ownershipFile);
     stopTimestamp = gateway.clock().nextTimestamp();
     publishedMillis = context.loop.getMonotonicMillis();
   }
@@ -92,6 +93,11 @@ public final class BackupCoordinator {
         this::archiveNextInterval);
     repeatWhenDue(
         "taking a base", bases::isBaseDue, () -> bases.addBase().map(_ -> requestInterval()));
+    leadership.repeatWhileActive(
+        () ->
+            leadership
+                .waitUntil(() -> context.findState() != null, IDLE_TIMEOUT_MILLIS)
+                .then(hasState -> hasState ? context.ownership.informMembers() : Promise.done()));
     repeatWhenDue("releasing the logs", this::hasEndedChain, this::releaseEndedChain);
     repeatWhenDue("deleting expired objects", this::mayHaveGarbage, this::deleteGarbage);
   }
@@ -103,7 +109,13 @@ public final class BackupCoordinator {
         .then(
             _ ->
                 switch (command) {
-                  case BackupRequest.Start start -> startBackup(start);
+                  case BackupRequest.Start start ->
+                      context.findState() == null
+                          ? startBackup(start, /* isOwner= */ false)
+                          : context
+                              .ownership
+                              .confirmOwnership()
+                              .then(isOwner -> startBackup(start, isOwner));
                   case BackupRequest.Stop _ -> stopBackup();
                   case BackupRequest.ForceStop _ -> forceStop();
                   case BackupRequest.CancelStop _ -> cancelStop();
@@ -180,7 +192,8 @@ public final class BackupCoordinator {
                             : Promise.done()));
   }
 
-  private Promise<BackupResponse> startBackup(BackupRequest.Start request) {
+  /** {@code isOwner} tells whether this cluster owns the backup in its replicated state. */
+  private Promise<BackupResponse> startBackup(BackupRequest.Start request, boolean isOwner) {
     String url = request.url();
     if (url.equals(startingUrl) || context.getPhase() == BackupState.Phase.STOPPING) {
       return Promise.of(new BackupResponse.Pending());
@@ -189,8 +202,10 @@ public final class BackupCoordinator {
       BackupState state = context.getState();
       if (!state.url().equals(url)) {
         throw new BackupException("a backup to %s is running; stop it first", state.url());
+      } else if (!isOwner && !request.isForced()) {
+        throw OwnershipExchange.createRefusal(url);
       }
-      return saveAndReport(
+      return saveAsOwner(
           state.withSettings(selectRetention(request, state.index()), state.phase()));
     }
     // A start to another URL supersedes this one, whose destination may never answer.
@@ -201,7 +216,7 @@ public final class BackupCoordinator {
               if (!url.equals(startingUrl) || context.getPhase() != BackupState.Phase.STOPPED) {
                 throw new BackupException("another start has superseded the one to %s", url);
               }
-              return beginBackup(request, index);
+              return beginBackup(request, index, isOwner);
             })
         .andFinally(() -> startingUrl = url.equals(startingUrl) ? null : startingUrl);
   }
@@ -216,17 +231,20 @@ public final class BackupCoordinator {
             0,
             List.of(),
             0,
-            List.of());
+            List.of(),
+            0);
     return context.loop.executeBlocking(() -> ArchiveWriter.claimDestination(archive, emptyIndex));
   }
 
   /** The timestamps of the indexes ascend across URLs, so a later one is not this cluster's. */
-  private Promise<BackupResponse> beginBackup(BackupRequest.Start request, ArchiveIndex index) {
+  private Promise<BackupResponse> beginBackup(
+      BackupRequest.Start request, ArchiveIndex storedIndex, boolean isOwner) {
     BackupState previous = context.findState();
     long timestamp = previous == null ? 0 : previous.index().timestamp();
-    if (index.timestamp() > timestamp) {
+    if (storedIndex.timestamp() > timestamp) {
       throw ExpectedIndex.createCopyError(request.url());
     }
+    ArchiveIndex index = storedIndex.withOwnerId(selectOwnerId(request, storedIndex, isOwner));
     var state =
         new BackupState(
             request.url(),
@@ -242,7 +260,36 @@ public final class BackupCoordinator {
     context.adoptBackup(state);
     context.clearProblems();
     requestInterval();
-    return saveAndReport(state);
+    return saveAsOwner(state);
+  }
+
+  /**
+   * A copy gets an id of its own with its first destination, so it never owns the original's.
+   * Throws if {@code index} is another owner's.
+   */
+  private long selectOwnerId(BackupRequest.Start request, ArchiveIndex index, boolean isOwner) {
+    BackupState previous = context.findState();
+    if (index.timestamp() != 0 && !request.isForced()) {
+      if (!isOwner) {
+        throw OwnershipExchange.createRefusal(request.url());
+      } else if (index.ownerId() != requireNonNull(previous).index().ownerId()) {
+        throw new BackupException(
+            "the backup at %s belongs to a copy or the original of this cluster, so this cluster needs another URL",
+            request.url());
+      }
+    }
+    if (index.timestamp() != 0) {
+      return index.ownerId();
+    } else if (isOwner) {
+      return requireNonNull(previous).index().ownerId();
+    }
+    return context.isActive(ClusterFeature.BACKUP_OWNERSHIP)
+        ? context.loop.getRandom().nextLong()
+        : 0;
+  }
+
+  private Promise<BackupResponse> saveAsOwner(BackupState state) {
+    return context.ownership.grantOwnership(context.saveState(state)).then(_ -> reportStatus());
   }
 
   /** {@code index} is that of the request's URL. */

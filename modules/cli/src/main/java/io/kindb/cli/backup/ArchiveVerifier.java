@@ -6,16 +6,17 @@ import io.kindb.backup.archive.BackupException;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.archive.LogInterval;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Reads and decodes the objects of a backup, each once. */
+/** Reads and decodes the objects of a backup, each once. A damaged one does not end the search. */
 public final class ArchiveVerifier {
   private final Archive archive;
-  private final Set<LogInterval> verifiedIntervals = new HashSet<>();
+  private final Map<LogInterval, List<String>> problemsByInterval = new ConcurrentHashMap<>();
   private final AtomicLong objectCount = new AtomicLong();
 
   public ArchiveVerifier(Archive archive) {
@@ -23,33 +24,65 @@ public final class ArchiveVerifier {
   }
 
   /**
-   * Throws {@link BackupException} unless {@code base} and its log are intact, or have expired
-   * meanwhile.
+   * Returns a message for each damaged object of {@code base} and its log, or none if it has
+   * expired meanwhile.
    */
-  public void verifyBase(ArchiveIndex.Base base) {
-    try {
-      verifyObjects(archive.readBaseManifest(base.id()).objects(), archive::readBaseChunk);
-      var intervals = new ArrayList<>(archive.listIntervals(base, base.range().latestTimestamp()));
-      intervals.removeAll(verifiedIntervals);
-      intervals.parallelStream()
-          .forEach(
-              interval ->
-                  verifyObjects(
-                      archive.readLogManifest(interval).objects(), archive::readLogChunk));
-      verifiedIntervals.addAll(intervals);
-    } catch (BackupException exception) {
-      if (archive.readIndex().listBaseIds().contains(base.id())) {
-        throw exception;
-      }
-    }
+  public List<String> listProblems(ArchiveIndex.Base base) {
+    var problems =
+        new ArrayList<>(
+            verifyObjects(
+                () -> archive.readBaseManifest(base.id()).objects(), archive::readBaseChunk));
+    problems.addAll(collectProblems(() -> verifyLog(base)));
+    return problems.isEmpty() || archive.readIndex().listBaseIds().contains(base.id())
+        ? problems
+        : List.of();
   }
 
   public long getObjectCount() {
     return objectCount.get();
   }
 
-  private void verifyObjects(List<DataObject> objects, Consumer<DataObject> reader) {
-    objects.parallelStream().forEach(reader);
-    objectCount.addAndGet(1L + objects.size());
+  private List<String> verifyLog(ArchiveIndex.Base base) {
+    List<LogInterval> intervals = archive.listIntervals(base, base.range().latestTimestamp());
+    intervals.parallelStream()
+        .filter(interval -> !problemsByInterval.containsKey(interval))
+        .forEach(
+            interval ->
+                problemsByInterval.put(
+                    interval,
+                    verifyObjects(
+                        () -> archive.readLogManifest(interval).objects(), archive::readLogChunk)));
+    return intervals.stream()
+        .flatMap(interval -> problemsByInterval.getOrDefault(interval, List.of()).stream())
+        .toList();
+  }
+
+  private List<String> verifyObjects(
+      Supplier<List<DataObject>> manifestReader, Consumer<DataObject> objectReader) {
+    return collectProblems(
+        () -> {
+          List<DataObject> objects = manifestReader.get();
+          objectCount.addAndGet(1L + objects.size());
+          return objects.parallelStream()
+              .flatMap(object -> verifyObject(object, objectReader).stream())
+              .toList();
+        });
+  }
+
+  private static List<String> verifyObject(DataObject object, Consumer<DataObject> reader) {
+    return collectProblems(
+        () -> {
+          reader.accept(object);
+          return List.of();
+        });
+  }
+
+  /** Any other failure, such as an unreachable destination, would recur for every object. */
+  private static List<String> collectProblems(Supplier<List<String>> check) {
+    try {
+      return check.get();
+    } catch (BackupException.Damage damage) {
+      return List.of(String.valueOf(damage.getMessage()));
+    }
   }
 }

@@ -1,7 +1,5 @@
 package io.kindb.cli.backup;
 
-import java.util.regex.Matcher;
-import java.util.stream.Stream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -9,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the validated CHECK constraints of tables and domains that a restore would find violated. A
- * row has satisfied them in the session of its write, but a restore runs in another, in UTC, and later.
+ * row has satisfied them in the session of its write, but a restore runs in another, in UTC, and
+ * later.
  */
 final class SessionDependentChecks {
   private static final String TABLE_CHECKS_QUERY =
@@ -68,7 +69,9 @@ final class SessionDependentChecks {
     Set<Long> zonedTypeOids =
         Set.copyOf(snapshot.queryRows(ZONED_TYPES_QUERY, row -> row.getLong(1)));
     Map<String, List<Check>> checksBySource =
-        Stream.concat(listTableChecks(snapshot, zonedTypeOids).stream(), listDomainChecks(snapshot, zonedTypeOids).stream())
+        Stream.concat(
+                listTableChecks(snapshot, zonedTypeOids).stream(),
+                listDomainChecks(snapshot, zonedTypeOids).stream())
             .collect(Collectors.groupingBy(Check::source));
     var oids = new HashSet<Long>();
     for (List<Check> checks : checksBySource.values()) {
@@ -109,12 +112,15 @@ final class SessionDependentChecks {
                 row -> new DomainCheck(row.getLong(1), row.getLong(2), row.getString(3)))
             .stream()
             .filter(
-                check -> dependsOnSession(check.expression, zonedTypeOids.contains(check.domainOid)))
+                check ->
+                    dependsOnSession(check.expression, zonedTypeOids.contains(check.domainOid)))
             .collect(Collectors.groupingBy(DomainCheck::domainOid));
     var checks = new ArrayList<Check>();
     for (var entry : checksByDomainOid.entrySet()) {
       for (String source : snapshot.queryStrings(DOMAIN_VALUES_QUERY + entry.getKey())) {
-        entry.getValue().forEach(check -> checks.add(new Check(check.oid, source, check.expression)));
+        entry
+            .getValue()
+            .forEach(check -> checks.add(new Check(check.oid, source, check.expression)));
       }
     }
     return checks;

@@ -170,6 +170,10 @@ public final class ReplicationNode implements AutoCloseable {
     CheckpointStore.readReplayPosition(disk, valueReader);
   }
 
+  public boolean isFirstBoot() {
+    return identity.isFirstBoot();
+  }
+
   /** Returns whether the store has started as a copy since {@link #recordRestoreReport}. */
   public boolean hasUnreportedRestore() {
     return identity.hasUnreportedRestore();

@@ -1,6 +1,5 @@
 package io.kindb.sql.parser;
 
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALID;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CHECK;
@@ -14,6 +13,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_dr
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_owner_member_object;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_rename_to;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_validate_constraint;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALID;
 
 import io.kindb.catalog.Domain;
 import io.kindb.sql.ast.AlterAction;

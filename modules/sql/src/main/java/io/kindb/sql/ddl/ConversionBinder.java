@@ -1,8 +1,7 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.expression.TypeCoercer;
-import io.kindb.catalog.Domain;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -16,6 +15,7 @@ import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +52,8 @@ final class ConversionBinder {
     TypeCoercer coercer = binder.getCoercer();
     Domain domain = column.domain();
     return domain != null && column.isVisible() && readsValueOfDomain(expression, domain)
-        ? coercer.testDomain(coercer.coerceToBaseType(bound, column), domain.selectValidatedChecks())
+        ? coercer.testDomain(
+            coercer.coerceToBaseType(bound, column), domain.selectValidatedChecks())
         : coercer.coerceToColumn(bound, column);
   }
 

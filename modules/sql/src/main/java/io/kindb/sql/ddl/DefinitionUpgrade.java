@@ -1,9 +1,5 @@
 package io.kindb.sql.ddl;
 
-import java.util.regex.Pattern;
-import io.kindb.catalog.View;
-import io.kindb.catalog.Schema;
-import io.kindb.catalog.NamespaceKey;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -13,11 +9,15 @@ import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.NameScope;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.sql.parser.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ record DefinitionUpgrade(
     String statement, Consumer<CatalogDraft> edit, @Nullable DefinitionUpgrade fallback) {
   /** Matches a function's alias with one column, and a name of three parts. */
   private static final Pattern OUTDATED_NAME_CANDIDATE =
-      Pattern.compile("\\) AS NAME\\(NAME\\)|\\.NAME\\.".replace("NAME", "(?:\"[^\"]*+\"|[^\\s\"().,]++)++"));
+      Pattern.compile(
+          "\\) AS NAME\\(NAME\\)|\\.NAME\\.".replace("NAME", "(?:\"[^\"]*+\"|[^\\s\"().,]++)++"));
 
   /** A test that needs no binding, and has false positives. */
   static boolean mayHaveOutdatedNames(View view) {
@@ -85,9 +86,7 @@ record DefinitionUpgrade(
     return upgrades;
   }
 
-  /**
-   * A name without a schema means a relation of {@code namespace}, or else of {@code public}.
-   */
+  /** A name without a schema means a relation of {@code namespace}, or else of {@code public}. */
   static CatalogDraft createDraft(Catalog catalog, NamespaceKey namespace) {
     return new CatalogDraft(
         catalog,

@@ -1,26 +1,23 @@
 package io.kindb.sql.ddl;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import io.kindb.runtime.ClusterVersion;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.catalog.View;
-import io.kindb.catalog.NamespaceKey;
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -28,10 +25,13 @@ import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.StatementSettings;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -188,7 +188,8 @@ public final class DefinitionUpgrader {
           view,
           requireNonNullElseGet(
               previousUpgrades.get(view),
-              () -> Optional.ofNullable(DefinitionUpgrade.findViewUpgrade(schema, view, analyzer))));
+              () ->
+                  Optional.ofNullable(DefinitionUpgrade.findViewUpgrade(schema, view, analyzer))));
     }
     for (var entry : upgradesByView.entrySet()) {
       View view = entry.getKey();

@@ -137,7 +137,7 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
             draft.allocateId(),
             name,
             expressions.formatCheck(table, checkSelfContained(check.condition())),
- check.notValid());
+            check.notValid());
     return domain.withChecks(Stream.concat(domain.checks().stream(), Stream.of(added)));
   }
 

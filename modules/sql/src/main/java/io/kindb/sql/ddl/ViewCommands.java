@@ -1,11 +1,11 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.expression.EvaluationContext;
-import io.kindb.catalog.NameScope;
 import static java.util.Objects.requireNonNullElse;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Dependency;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
@@ -21,6 +21,7 @@ import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.QueryFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;

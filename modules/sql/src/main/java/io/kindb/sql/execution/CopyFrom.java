@@ -1,6 +1,5 @@
 package io.kindb.sql.execution;
 
-import io.kindb.sql.ddl.DumpMarkers;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
@@ -10,6 +9,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.copy.RowDecoder;
+import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.expression.BoundCast;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;

@@ -77,7 +77,11 @@ final class DomainCatalogs {
     return streamChecks(context.getCatalog())
         .filter(row -> row.check.id() == oid)
         .findFirst()
-        .map(row -> "CHECK " + DefinitionFormatter.formatCondition(row.check.expression(), pretty) + (row.check.notValid() ? " NOT VALID" : ""));
+        .map(
+            row ->
+                "CHECK "
+                    + DefinitionFormatter.formatCondition(row.check.expression(), pretty)
+                    + (row.check.notValid() ? " NOT VALID" : ""));
   }
 
   private static Stream<Domain> streamDomains(Catalog catalog) {

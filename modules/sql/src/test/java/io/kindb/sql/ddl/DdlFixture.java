@@ -1,7 +1,5 @@
 package io.kindb.sql.ddl;
 
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -32,7 +30,9 @@ import io.kindb.transaction.Database;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
