@@ -59,6 +59,20 @@ class AbandonedExpansionTest extends TwoClientTestBase {
   }
 
   @Test
+  void rollbackInTheSameMessageEndsTheExpansion() {
+    client.query(
+        """
+        BEGIN; SAVEPOINT before_delete; DELETE FROM projects WHERE id = 1; %s;
+        ROLLBACK TO SAVEPOINT before_delete;
+        SAVEPOINT before_insert; INSERT INTO projects VALUES (2); ROLLBACK TO SAVEPOINT before_insert;
+        COMMIT"""
+            .formatted(LIMITED_QUERY));
+
+    assertThat(client.query("SELECT id FROM projects")).hasToString("[[1]]");
+    assertThat(countRows("tasks")).isEqualTo(10);
+  }
+
+  @Test
   void writeDuringTheExpansionIsKept() {
     client.query("BEGIN; DELETE FROM projects WHERE id = 1");
     client.query(LIMITED_QUERY);
