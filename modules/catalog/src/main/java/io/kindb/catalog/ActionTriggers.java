@@ -72,6 +72,17 @@ public final class ActionTriggers {
     return tableIds;
   }
 
+  /** Returns whether a trigger may change the constrained columns that an action has written. */
+  public static boolean mayRepairRows(Table table) {
+    return table.triggers().stream()
+        .anyMatch(
+            trigger ->
+                trigger.isEnabled()
+                    && trigger.isBefore()
+                    && trigger.events().contains(Trigger.Event.UPDATE)
+                    && !assignsUnconstrainedTimes(table, trigger, /* usesUtc= */ true));
+  }
+
   /** Returns the columns that a SET NULL step of {@code key} sets to the current time. */
   public static List<Integer> listTimestampColumnIds(Table child, ForeignKey key) {
     return Trigger.selectTriggers(child, Trigger.Event.UPDATE, Set.copyOf(key.nulledColumnIds()))

@@ -56,10 +56,16 @@ public final class Edge {
   }
 
   /**
-   * Returns whether SET NULL may meet a child that violates a NOT VALID check, and so refuses the
-   * delete. No write can add such a child.
+   * Returns whether SET NULL may meet a child that violates a NOT VALID or a {@linkplain
+   * TableSchema#hasMutableCheck mutable} check, and so refuses the delete. No write can add a child
+   * that violates one at that time.
    */
   public boolean mayViolateCheck() {
+    return mayViolateUnvalidatedCheck()
+        || (deleteBehavior == DeleteBehavior.SET_NULL && child.hasMutableCheck());
+  }
+
+  public boolean mayViolateUnvalidatedCheck() {
     return deleteBehavior == DeleteBehavior.SET_NULL
         && child.getTable().checks().stream()
             .anyMatch(check -> !check.validated() && check.state() == ElementState.PUBLIC);

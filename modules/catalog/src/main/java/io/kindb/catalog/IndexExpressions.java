@@ -61,6 +61,11 @@ public record IndexExpressions(
 
     /** Returns {@link KeyFunction#STALE} if release 0.2.0 may have computed other entries. */
     KeyFunction compileKey(IndexExpressions expressions);
+
+    /** Returns whether the result of {@code check} depends on the row alone. */
+    default boolean isImmutable(Table table, CheckConstraint check) {
+      return true;
+    }
   }
 
   /** A deterministic, thread-safe function of a row's values. */

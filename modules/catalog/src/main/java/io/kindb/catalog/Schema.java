@@ -79,6 +79,16 @@ public final class Schema {
       edgesById.put(
           key.id(), new Edge(key, getTable(key.childTableId()), getTable(key.parentTableId())));
     }
+    for (TableSchema table : getTables()) {
+      table.hasMutableCheck =
+          table.parentEdges.stream()
+                  .anyMatch(edge -> edge.getForeignKey().onDelete() == ReferentialAction.SET_NULL)
+              && table.getTable().checks().stream()
+                  .anyMatch(
+                      check ->
+                          check.state() == ElementState.PUBLIC
+                              && !compiler.isImmutable(table.getTable(), check));
+    }
     for (TableSchema table :
         findTablesThatReach(
             edge -> edge.getDeleteBehavior().isBlocking() || edge.mayViolateCheck())) {

@@ -35,6 +35,7 @@ public final class TableSchema {
   boolean reachesBlockingEdge;
   boolean reachesChangingEdge;
   boolean checksNetEffect;
+  boolean hasMutableCheck;
   boolean belongsToSchemaWithTriggers;
 
   /** Computed on first use. Concurrent threads may each compute an equal one. */
@@ -132,6 +133,14 @@ public final class TableSchema {
   /** Returns whether a delete from this table can reach a blocking edge, and so needs a probe. */
   public boolean reachesBlockingEdge() {
     return reachesBlockingEdge;
+  }
+
+  /**
+   * Returns whether ON DELETE SET NULL can reach the table, and one of its CHECKs reads the time or
+   * the session, so that a valid row can come to violate it.
+   */
+  public boolean hasMutableCheck() {
+    return hasMutableCheck;
   }
 
   /**

@@ -29,7 +29,7 @@ import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.sql.ddl.BoundIndex;
+import io.kindb.sql.ddl.StoredExpressionCompiler;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.spill.SpillDirectory;
 import io.kindb.storage.Storage;
@@ -90,7 +90,7 @@ public final class Node implements AutoCloseable {
     this.runtime = runtime;
     this.storage = storage;
     this.options = options;
-    var schemas = new SchemaRegistry(BoundIndex::compileKey);
+    var schemas = new SchemaRegistry(new StoredExpressionCompiler());
     controlLoop = runtime.getEventLoop(0);
     control = new ControlNode(runtime, options.control(), schemas);
     startedWithoutImage = schemas.findLatestSchema() == null;

@@ -56,6 +56,12 @@ public interface NestedStatements {
    */
   Promise<List<ActionChange>> applyWrites();
 
+  /**
+   * Declares that a nested statement will complete {@code newRow} of an {@link ActionChange} with
+   * the result of its BEFORE triggers, so that no stream sends it.
+   */
+  void markProvisional(Row newRow);
+
   /** Makes the actions that reach {@code tableIds} part of the transaction, and reports them. */
   void watchActions(Set<Integer> tableIds);
 

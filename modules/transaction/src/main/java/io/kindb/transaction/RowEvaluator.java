@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The SQL semantics that constraint checks need. Implementations are thread-safe. */
+/** The SQL semantics that constraint checks need. Only that of a session is not thread-safe. */
 public interface RowEvaluator {
   /**
    * Returns a test of a row's values, by column id, that is false if they violate {@code check}.

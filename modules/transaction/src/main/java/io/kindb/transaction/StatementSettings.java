@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param minCatalogVersion the least catalog version that may plan the statement, or 0
  * @param account that of the session, or null for internal work
  * @param roleId that of the session, which {@code kindb.deletes} shows
+ * @param evaluator evaluates CHECKs with the session's times and settings. Null for internal work
  */
 public record StatementSettings(
     long cascadeWaitMillis,
@@ -27,7 +28,32 @@ public record StatementSettings(
     Cancellation cancellation,
     Consumer<SqlException> noticeListener,
     @Nullable ConnectionAccount account,
-    int roleId) {
+    int roleId,
+    @Nullable RowEvaluator evaluator) {
+  /** Creates the settings of internal work. */
+  public StatementSettings(
+      long cascadeWaitMillis,
+      long minCatalogVersion,
+      LockSettings lockSettings,
+      CommitGuard commitGuard,
+      ZoneId timeZone,
+      Cancellation cancellation,
+      Consumer<SqlException> noticeListener,
+      @Nullable ConnectionAccount account,
+      int roleId) {
+    this(
+        cascadeWaitMillis,
+        minCatalogVersion,
+        lockSettings,
+        commitGuard,
+        timeZone,
+        cancellation,
+        noticeListener,
+        account,
+        roleId,
+        null);
+  }
+
   /** Creates settings with {@link LockSettings#DEFAULT}. */
   public StatementSettings(
       long cascadeWaitMillis,

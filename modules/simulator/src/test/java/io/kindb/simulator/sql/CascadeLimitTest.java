@@ -48,7 +48,6 @@ class CascadeLimitTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a validated CHECK is assumed to hold for the columns that stay unchanged")
   void setNullEvaluatesACheckThatDependsOnASetting() {
     client.executeQuery(
         """

@@ -8,7 +8,6 @@ import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -242,7 +241,6 @@ class TriggerTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("SET NULL on a NOT NULL column refuses the delete before any trigger fires")
   void triggerReplacesTheNullOfAnAction() {
     client.query(
         """

@@ -5,6 +5,7 @@ import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Table;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
@@ -12,32 +13,32 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowEvaluator;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates stored expressions for work that belongs to no session, such as a validation. */
+/** Evaluates stored expressions for the transaction layer, and for jobs such as a validation. */
 public final class SqlRowEvaluator implements RowEvaluator {
   private final FunctionRegistry functions;
   private final LongSupplier wallClockMicros;
-  private final ZoneId timeZone;
+  private final EvaluationContext checkContext;
 
   public SqlRowEvaluator(FunctionRegistry functions, LongSupplier wallClockMicros) {
-    this(functions, wallClockMicros, ZoneOffset.UTC);
+    this(functions, wallClockMicros, new DetachedContext(wallClockMicros));
   }
 
-  private SqlRowEvaluator(
-      FunctionRegistry functions, LongSupplier wallClockMicros, ZoneId timeZone) {
+  public SqlRowEvaluator(
+      FunctionRegistry functions, LongSupplier wallClockMicros, EvaluationContext checkContext) {
     this.functions = functions;
     this.wallClockMicros = wallClockMicros;
-    this.timeZone = timeZone;
+    this.checkContext = checkContext;
   }
 
   @Override
   public RowEvaluator withTimeZone(ZoneId newTimeZone) {
-    return new SqlRowEvaluator(functions, wallClockMicros, newTimeZone);
+    return new SqlRowEvaluator(
+        functions, wallClockMicros, new DetachedContext(wallClockMicros, newTimeZone));
   }
 
   @Override
@@ -45,8 +46,7 @@ public final class SqlRowEvaluator implements RowEvaluator {
     BoundExpression condition =
         StoredExpressions.bindCheck(
             functions, table, SqlParser.parseExpression(check.expression()));
-    var context = new DetachedContext(wallClockMicros, timeZone);
-    return values -> !Boolean.FALSE.equals(condition.evaluate(values, context));
+    return values -> !Boolean.FALSE.equals(condition.evaluate(values, checkContext));
   }
 
   @Override
@@ -74,6 +74,6 @@ public final class SqlRowEvaluator implements RowEvaluator {
 
   @Override
   public String formatValue(ColumnType type, Object value) {
-    return TypeCodec.of(SqlType.of(type)).formatText(value, timeZone);
+    return TypeCodec.of(SqlType.of(type)).formatText(value, checkContext.getTimeZone());
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Routine;
@@ -16,6 +17,7 @@ import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowToLock;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +46,8 @@ final class ActionFirings {
 
   /** The rows are compared by the identity of their arrays. */
   private final Map<Row, Correction> correctionsByRow = new LinkedHashMap<>();
+
+  private final Map<Integer, RowConstraints> constraintsByTableId = new HashMap<>();
 
   ActionFirings(Frame frame, StatementRoutines routines, RoutineRunner runner) {
     this.frame = frame;
@@ -108,10 +112,26 @@ final class ActionFirings {
         .then(
             result -> {
               assignedColumnIds.addAll(result.assignedColumnIds());
-              @Nullable Object[] values =
-                  table.getGeneratedValues().recomputeValues(result.getValues());
-              return routines.queueAfter(result.withValues(values)).map(_ -> values);
+              return completeRow(table, newValues, result.getValues())
+                  .then(values -> routines.queueAfter(result.withValues(values)).map(_ -> values));
             });
+  }
+
+  /**
+   * Yields {@code values} with their generated columns. The action has not validated a row that a
+   * trigger may repair.
+   */
+  private Promise<@Nullable Object[]> completeRow(
+      TableSchema table, @Nullable Object[] actionValues, @Nullable Object[] values) {
+    return ActionTriggers.mayRepairRows(table.getTable())
+        ? frame.evaluateOnce(
+            _ -> getConstraints(table).validateTriggeredRow(frame, actionValues, values))
+        : Promise.of(table.getGeneratedValues().recomputeValues(values));
+  }
+
+  private RowConstraints getConstraints(TableSchema table) {
+    return constraintsByTableId.computeIfAbsent(
+        table.getId(), _ -> runner.bindConstraints(frame, table));
   }
 
   /**
@@ -167,12 +187,13 @@ final class ActionFirings {
   private Promise<Unit> applyCorrections() {
     var correctionsByTable = new LinkedHashMap<TableSchema, List<Correction>>();
     for (Correction correction : correctionsByRow.values()) {
+      frame.getNestedStatements().markProvisional(correction.row);
       correctionsByTable.computeIfAbsent(correction.table, _ -> new ArrayList<>()).add(correction);
     }
     return Batches.forEachSerially(
         List.copyOf(correctionsByTable.values()),
         group -> {
-          RowConstraints constraints = runner.bindConstraints(frame, group.getFirst().table);
+          RowConstraints constraints = getConstraints(group.getFirst().table);
           Set<Integer> tableIds = Set.of(constraints.table().getId());
           return frame
               .getNestedStatements()

@@ -2,7 +2,6 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -12,7 +11,6 @@ import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
-import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.expression.EvaluationContext;
@@ -119,12 +117,7 @@ final class AnonymousBlockHost extends RoutineHost {
 
   @Override
   public EvaluationContext getContext() {
-    return new SessionEvaluation(session.engine.getServices(), state) {
-      @Override
-      public Catalog getCatalog() {
-        return getSchema().getCatalog(getNameScope().databaseId());
-      }
-    };
+    return state.createEvaluationContext();
   }
 
   private Schema getSchema() {

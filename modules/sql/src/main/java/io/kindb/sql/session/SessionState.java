@@ -7,6 +7,7 @@ import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.Grant;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Role;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
@@ -19,11 +20,14 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.ddl.SqlRowEvaluator;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.SessionContext;
+import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;
+import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.role.DatabaseAccess;
@@ -31,6 +35,7 @@ import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.OutputStyle;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
+import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.StatementSettings;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that a session's statements share: its client, settings and transaction. */
 final class SessionState implements SessionContext {
   private final SqlEngine engine;
+  private @Nullable RowEvaluator rowEvaluator;
   private final boolean isReplicationConnection;
   private final SessionClient client;
   private final SchemaRegistry schemas;
@@ -270,7 +276,31 @@ final class SessionState implements SessionContext {
         cancellation,
         notice -> sendNotice(SessionClient.Severity.NOTICE, notice),
         account,
-        role.getId());
+        role.getId(),
+        getRowEvaluator());
+  }
+
+  private RowEvaluator getRowEvaluator() {
+    if (rowEvaluator == null) {
+      rowEvaluator =
+          new SqlRowEvaluator(
+              engine.getPlanner().getFunctions(),
+              engine.getServices().wallClockMicros(),
+              createEvaluationContext());
+    }
+    return rowEvaluator;
+  }
+
+  /** Returns a context with the session's current times, settings and catalog. */
+  EvaluationContext createEvaluationContext() {
+    return new SessionEvaluation(engine.getServices(), this) {
+      @Override
+      public Catalog getCatalog() {
+        Schema staged = block.findStagedSchema();
+        return (staged != null ? staged : requireNonNull(engine.getSchemas().findLatestSchema()))
+            .getCatalog(getNameScope().databaseId());
+      }
+    };
   }
 
   void sendNotice(SessionClient.Severity severity, SqlException notice) {

@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -69,6 +70,8 @@ public final class WriteBuffer {
 
   /** The position of the first change whose foreign keys have yet to act. */
   private int firstEarlyPosition = Integer.MAX_VALUE;
+
+  private final BitSet provisionalPositions = new BitSet(0);
 
   private Set<Integer> droppedTableIds = Set.of();
   private int liveRowCount;
@@ -155,6 +158,15 @@ public final class WriteBuffer {
   public int getActionStatement(RowChange change) {
     return actionStatementsByNumber.getOrDefault(
         change.statementNumber(), change.statementNumber());
+  }
+
+  /** Makes {@code change} and the next change of its row one {@link StatementChange}. */
+  public void markProvisional(RowChange change) {
+    provisionalPositions.set(change.position());
+  }
+
+  boolean isProvisional(RowChange change) {
+    return provisionalPositions.get(change.position());
   }
 
   /** Exempts the statements so far from a foreign key that the transaction adds as NOT VALID. */
@@ -439,6 +451,7 @@ public final class WriteBuffer {
   /** Undoes all changes after the first {@code size}. */
   public void truncate(int size) {
     transactionSize.setLockCount(0);
+    provisionalPositions.clear(size, Math.max(size, log.size()));
     firstEarlyPosition = firstEarlyPosition < size ? firstEarlyPosition : Integer.MAX_VALUE;
     while (log.size() > size) {
       RowChange change = log.removeLast();

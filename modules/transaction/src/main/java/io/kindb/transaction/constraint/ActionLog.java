@@ -1,6 +1,10 @@
 package io.kindb.transaction.constraint;
 
+import io.kindb.catalog.ActionTriggers;
+import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
 import io.kindb.transaction.NestedStatements.ActionUpdate;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,6 +35,28 @@ public final class ActionLog {
 
   boolean coversTable(int actionStatementNumber, int tableId) {
     return actionStatementNumber == statementNumber && tableIds.contains(tableId);
+  }
+
+  /**
+   * Returns whether the statement validates the rows that its actions write in {@code table} only
+   * after their BEFORE triggers.
+   */
+  boolean defersValidation(int actionStatementNumber, TableSchema table) {
+    return coversTable(actionStatementNumber, table.getId())
+        && ActionTriggers.mayRepairRows(table.getTable());
+  }
+
+  /** Returns whether a probe could refuse a SET NULL whose row a trigger would repair. */
+  public boolean needsExpansion(Schema schema) {
+    return !tableIds.isEmpty()
+        && tableIds.stream()
+            .map(schema::getTable)
+            .filter(table -> ActionTriggers.mayRepairRows(table.getTable()))
+            .flatMap(table -> table.getParentEdges().stream())
+            .anyMatch(
+                edge ->
+                    edge.getDeleteBehavior() == DeleteBehavior.NOT_NULL_VIOLATION
+                        || edge.mayViolateCheck());
   }
 
   void recordUpdates(Row oldRow, List<ActionUpdate> updates) {

@@ -111,10 +111,13 @@ public final class ConstraintErrors {
   }
 
   /** Returns those of {@code rows} that violate a public CHECK constraint of {@code table}. */
-  List<Row> selectCheckViolations(Table table, List<Row> rows) {
+  List<Row> selectCheckViolations(Table table, List<Row> rows, boolean includesValidated) {
     Predicate<@Nullable Object[]> isValid =
         table.checks().stream()
-            .filter(check -> check.state() == ElementState.PUBLIC)
+            .filter(
+                check ->
+                    check.state() == ElementState.PUBLIC
+                        && (includesValidated || !check.validated()))
             .map(check -> evaluator.compileCheck(table, check))
             .reduce(_ -> true, Predicate::and);
     return rows.stream().filter(row -> !isValid.test(row.values())).toList();

@@ -88,7 +88,7 @@ final class DeleteProbe {
 
   private void addPath(TableSchema table, ProbePath path, int statementNumber, int pathCount) {
     for (Edge edge : table.getChildEdges().reversed()) {
-      if (isSearched(edge)) {
+      if (isSearched(edge, statementNumber)) {
         tasks.push(new Task(edge, path, null, statementNumber, estimatePathCount(edge, pathCount)));
       }
     }
@@ -110,9 +110,16 @@ final class DeleteProbe {
     return Math.min(pathCount, MAX_FOLLOWED_PATH_COUNT + 1);
   }
 
-  private boolean isSearched(Edge edge) {
+  /** A later check of a delete, as by COMMIT, may have other settings than its statement. */
+  private boolean evaluatesMutableChecks(int statementNumber) {
+    return statementNumber == scope.buffer().getStatementCount();
+  }
+
+  private boolean isSearched(Edge edge, int statementNumber) {
     return request.isBlocking(edge, scope.timing().getDeleteBehavior(edge))
-        || edge.mayViolateCheck()
+        || (evaluatesMutableChecks(statementNumber)
+            ? edge.mayViolateCheck()
+            : edge.mayViolateUnvalidatedCheck())
         || leadsToBlockingEdge(edge);
   }
 
@@ -167,7 +174,8 @@ final class DeleteProbe {
       return false;
     }
     for (Edge childEdge : edge.getChild().getChildEdges()) {
-      if (isSearched(childEdge) && !childEdge.getForeignKey().referencesPrimaryKey()) {
+      if (isSearched(childEdge, task.statementNumber)
+          && !childEdge.getForeignKey().referencesPrimaryKey()) {
         return false;
       }
     }
@@ -218,7 +226,12 @@ final class DeleteProbe {
               task.edge,
               DeleteBehavior.NOT_NULL_VIOLATION,
               parent,
-              scope.errors().selectCheckViolations(task.edge.getChild().getTable(), page.getRows()),
+              scope
+                  .errors()
+                  .selectCheckViolations(
+                      task.edge.getChild().getTable(),
+                      page.getRows(),
+                      evaluatesMutableChecks(task.statementNumber)),
               task.statementNumber);
     }
     for (Row child : page.getRows()) {

@@ -6,6 +6,7 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.RetryException;
@@ -93,6 +94,9 @@ public final class WriteApplier {
 
   private boolean needsFullExpansion;
 
+  /** Whether the writes are deletes that have passed their checks as tombstones. */
+  private boolean replacesTombstones;
+
   private WriteApplier(
       WriteScope scope,
       int statementNumber,
@@ -125,7 +129,8 @@ public final class WriteApplier {
             lastWrites,
             scope.repeatableView() != null
                 || expandsAllDeletes(writes, scope.timing())
-                || early.needsExpansion(scope.buffer()));
+                || early.needsExpansion(scope.buffer())
+                || scope.actionLog().needsExpansion(scope.schema()));
     return applier
         .applyWaves()
         .then(
@@ -201,6 +206,7 @@ public final class WriteApplier {
           scope.buffer().resumeStatement(deletes.getKey());
           var applier =
               new WriteApplier(scope, deletes.getKey(), List.of(), deletes.getValue(), true);
+          applier.replacesTombstones = true;
           for (RowWrite.Delete delete :
               cascadedByStatement.getOrDefault(deletes.getKey(), List.of())) {
             applier.blockerCheck.addRow(delete.table(), delete.row());
@@ -290,12 +296,22 @@ public final class WriteApplier {
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
-        if (prefix != null && scope.timing().getDeleteBehavior(edge).changesChildren()) {
+        if (prefix != null && changesChildren(edge)) {
           actions.add(new Action(actions.size(), edge, prefix, row, null, expanded));
         }
       }
     }
     return expanded;
+  }
+
+  private boolean changesChildren(Edge edge) {
+    DeleteBehavior behavior = scope.timing().getDeleteBehavior(edge);
+    return behavior.changesChildren()
+        || (behavior == DeleteBehavior.NOT_NULL_VIOLATION && defersValidation(edge.getChild()));
+  }
+
+  private boolean defersValidation(TableSchema table) {
+    return scope.actionLog().defersValidation(statementNumber, table);
   }
 
   /** Returns whether a stored CASCADE reference can lead through {@code row} to a tombstone. */
@@ -519,6 +535,20 @@ public final class WriteApplier {
     return updateActions;
   }
 
+  /** No row is buffered without a primary key, which no trigger of an action may change. */
+  private void validateOutcome(Outcome outcome, boolean isSetNull) {
+    Table table = outcome.table.getTable();
+    if (defersValidation(outcome.table)
+        && table.primaryKeyColumnIds().stream().allMatch(id -> outcome.values[id] != null)) {
+      return;
+    }
+    if (isSetNull && (replacesTombstones || !outcome.table.hasMutableCheck())) {
+      scope.errors().checkSetNullResult(table, outcome.values);
+    } else {
+      scope.errors().checkActionResult(table, outcome.values);
+    }
+  }
+
   private RowWrite createWrite(Outcome outcome, List<RowWrite.Put> uncheckedPuts) {
     // The row may have got a reference after the action on that edge had searched its children.
     if (buffer.findChange(outcome.row.key()) == null
@@ -530,16 +560,18 @@ public final class WriteApplier {
       scope.actionLog().recordUpdates(outcome.row, listUpdates(outcome));
     }
     if (outcome.deletingEdge != null) {
-      blockerCheck.checkSetNullOrder(outcome.row, outcome.deletingEdge, depth);
+      if (!defersValidation(outcome.table)) {
+        blockerCheck.checkSetNullOrder(outcome.row, outcome.deletingEdge, depth);
+      }
       blockerCheck.addRow(outcome.table, outcome.row);
       return new RowWrite.Delete(outcome.table, outcome.row);
     }
     blockerCheck.checkUpdatedRow(outcome.table, outcome.row);
-    if (outcome.onlySetsNull && !outcome.table.checksNetEffect()) {
-      scope.errors().checkSetNullResult(outcome.table.getTable(), outcome.values);
+    boolean isSetNull = outcome.onlySetsNull && !outcome.table.checksNetEffect();
+    validateOutcome(outcome, isSetNull);
+    if (isSetNull) {
       return RowWrite.createSetNull(outcome.table, outcome.row, outcome.values, scope.random());
     }
-    scope.errors().checkActionResult(outcome.table.getTable(), outcome.values);
     uncheckedPuts.add(
         RowWrite.createUncheckedPut(outcome.table, outcome.row, outcome.values, scope.random()));
     return uncheckedPuts.getLast();

@@ -1,6 +1,7 @@
 package io.kindb.transaction.execution;
 
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -8,6 +9,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.NestedStatements;
+import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.CallerWrites;
@@ -93,6 +95,21 @@ final class StatementNesting implements NestedStatements {
   @Override
   public BooleanSupplier createWriteCheck() {
     return writeCheck;
+  }
+
+  /** The update of a referenced key must precede those of its children. */
+  @Override
+  public void markProvisional(Row newRow) {
+    RowChange change = requireNonNull(state.getBuffer().findChange(newRow));
+    while (!newRow.equals(change.row())) {
+      change = requireNonNull(change.previous());
+    }
+    Row oldRow = change.getOldRow();
+    if (oldRow != null
+        && !RowToLock.changesUniqueKey(
+            attempt.schema.getTable(change.tableId()), oldRow.values(), newRow.values())) {
+      state.getBuffer().markProvisional(change);
+    }
   }
 
   @Override

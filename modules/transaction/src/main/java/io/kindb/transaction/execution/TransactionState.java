@@ -23,6 +23,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.IsolationLevel;
+import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
@@ -68,6 +69,7 @@ public final class TransactionState {
   private @Nullable CascadePermitClient permitClient;
   private LockSettings lockSettings = LockSettings.DEFAULT;
   private ZoneId timeZone = ZoneOffset.UTC;
+  private @Nullable RowEvaluator evaluator;
   private @Nullable Set<byte[]> awaitedRowKeys;
   private byte @Nullable [] lookedUpKey;
   private long lookedUpCreationStamp;
@@ -230,6 +232,7 @@ public final class TransactionState {
   void beginAttempt(StatementSettings settings, boolean isLocking, boolean isRestartable) {
     lockSettings = settings.lockSettings();
     timeZone = settings.timeZone();
+    evaluator = settings.evaluator();
     buffer.setAccount(settings.account());
     locking = isLocking;
     restartable = isRestartable || isSoleStatementRunning;
@@ -241,7 +244,9 @@ public final class TransactionState {
   }
 
   public ConstraintErrors getErrors() {
-    return resources.node().createErrors(timeZone);
+    return evaluator != null
+        ? new ConstraintErrors(evaluator)
+        : resources.node().createErrors(timeZone);
   }
 
   public TransactionLocks getLocks() {

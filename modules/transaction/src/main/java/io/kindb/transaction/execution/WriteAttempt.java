@@ -99,7 +99,7 @@ final class WriteAttempt {
     earlyWrites = early;
     // An expansion must not change the rows that an earlier cascade removes.
     Promise<Unit> expanded =
-        early.needsExpansion(scope.buffer())
+        early.needsExpansion(scope.buffer()) || scope.actionLog().needsExpansion(scope.schema())
             ? state.expandCascades(
                 scope.schema(), scope.buffer().getTombstoneTableIds(), settings.cancellation())
             : Promise.done();
