@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the columns that the SQL texts name
  * @param predicate the SQL text of the condition for a row to have an entry
- * @param semanticsVersion {@link #SEMANTICS_VERSION}, or 0 if the index was created in format
- *     version 3
+ * @param semanticsVersion the last of {@link #SEMANTICS_VERSION} and {@link
+ *     #SEARCH_SEMANTICS_VERSION} that all nodes had at the index's creation, or 0
  * @param nullsNotDistinct whether a unique index treats NULL like a value
  */
 public record IndexExpressions(
@@ -35,8 +35,11 @@ public record IndexExpressions(
    */
   public static final int GENERATED_VALUE = -2;
 
-  /** The last cluster version that changed the result of an immutable expression. */
+  /** The last cluster version that changed an immutable expression outside text search. */
   public static final int SEMANTICS_VERSION = 4;
+
+  /** The last cluster version that changed the result of text search. */
+  public static final int SEARCH_SEMANTICS_VERSION = 6;
 
   /**
    * One part of the key.
@@ -124,6 +127,10 @@ public record IndexExpressions(
         predicate,
         semanticsVersion,
         nullsNotDistinct);
+  }
+
+  public IndexExpressions withSemanticsVersion(int newVersion) {
+    return new IndexExpressions(columns, keys, predicate, newVersion, nullsNotDistinct);
   }
 
   public IndexExpressions withNullsNotDistinct(boolean newNullsNotDistinct) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Equal SQL values have equal key encodings, also across the integer widths and across {@code text}
  * and {@code varchar}. A key loses the scale of a numeric, the fields of an interval and the
  * padding of a {@code char}, so it is never decoded. A {@code jsonb} key ignores the scale of its
- * numbers too, but sorts by its text, which is not the SQL order.
+ * numbers too, but sorts by its text, which is not the SQL order. A {@code tsquery} key keeps the
+ * weights and prefix flags that SQL equality ignores.
  *
  * <p>Value encodings are self-delimiting and lossless. They too are shared by the integer widths
  * and by {@code text} and {@code varchar}, so widening a column rewrites no row.

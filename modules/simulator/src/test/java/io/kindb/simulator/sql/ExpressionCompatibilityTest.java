@@ -113,20 +113,27 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("queries are compared by their text, which is also their stored key")
   void equalityOfSearchQueriesIgnoresWeightsAndPrefixes() {
     assertThat(client.queryValue("SELECT 'rat'::tsquery = 'rat:*D'::tsquery")).isEqualTo("t");
   }
 
   @Test
-  @ExpectedFailure("the second address takes the first one's host as its local part")
+  @ExpectedFailure("a stored key keeps the weights, since rows of 0.4.0 may differ only in them")
+  void uniqueKeyOfSearchQueriesIgnoresWeights() {
+    client.executeQuery("CREATE TABLE alerts (query tsquery UNIQUE)");
+
+    assertFails(
+        SqlState.UNIQUE_VIOLATION,
+        () -> client.executeQuery("INSERT INTO alerts VALUES ('rat'), ('rat:A')"));
+  }
+
+  @Test
   void splitsAddressesThatAnUnderscoreJoins() {
     assertThat(client.queryValue("SELECT to_tsvector('simple', 'a@b.com_a@b.com')"))
         .isEqualTo("'a@b.com':1,2");
   }
 
   @Test
-  @ExpectedFailure("PostgreSQL's unstable sort decides which of two equal lexemes counts")
   void ranksALexemeThatOccursWithAndWithoutAPrefixFlag() {
     String rank =
         "ts_rank(strip(to_tsvector('dog dog dog foo-bar. ')), to_tsquery('!((foo-bar:A <0> foo-bar:*D) <2> (cat <2> a:AB))'), 2)";

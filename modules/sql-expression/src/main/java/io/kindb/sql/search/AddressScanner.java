@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * if there is none.
  */
 record AddressScanner(TextCursor text) {
-  /** Bounds the stack for input such as {@code a@b@c@...}. */
-  private static final int MAX_EMAIL_NESTING = 32;
-
   /** Where a file path is. */
   enum PathState {
     AFTER_SLASH,
@@ -27,15 +24,32 @@ record AddressScanner(TextCursor text) {
 
   record Address(int end, boolean isEmail) {}
 
+  /** {@code hostEnd} is the end of the longest host among them, with its port, or -1. */
+  private record Labels(int end, int hostEnd) {}
+
   /**
    * A host is labels between dots, hyphens and underscores, of which the last follows a dot and has
    * two or more letters, and then a port. An address is any such labels, an at sign and a host.
    */
   @Nullable Address findHostOrEmail(int start) {
-    return findHostOrEmail(start, 0);
+    Labels labels = scanLabels(start);
+    int emailEnd = findEmailEnd(labels.end);
+    if (emailEnd >= 0) {
+      return new Address(emailEnd, true);
+    }
+    return labels.hostEnd < 0 ? null : new Address(labels.hostEnd, false);
   }
 
-  private @Nullable Address findHostOrEmail(int start, int nesting) {
+  /** {@code offset} is the end of the address's local part. Its host never starts another one. */
+  int findEmailEnd(int offset) {
+    return text.getCharacter(offset) == '@'
+            && isAsciiAlphanumeric(text.getCharacter(offset + 1))
+            && findScientificEnd(offset + 1) < 0
+        ? scanLabels(offset + 1).hostEnd
+        : -1;
+  }
+
+  private Labels scanLabels(int start) {
     int hostEnd = -1;
     int offset = start - 1;
     do {
@@ -46,28 +60,11 @@ record AddressScanner(TextCursor text) {
       hostEnd = isTopLevel && offset == lettersEnd ? offset : hostEnd;
     } while (isAnyOf(text.getCharacter(offset), ".-_")
         && isAsciiAlphanumeric(text.getCharacter(offset + 1)));
-    int emailEnd = findEmailEnd(offset, nesting);
-    if (emailEnd >= 0 || hostEnd < 0) {
-      return emailEnd >= 0 ? new Address(emailEnd, true) : null;
-    }
-    boolean hasPort = text.getCharacter(hostEnd) == ':' && isDigit(text.getCharacter(hostEnd + 1));
-    return new Address(hasPort ? text.skipWhile(hostEnd + 1, Characters::isDigit) : hostEnd, false);
-  }
-
-  /** {@code offset} is the end of the address's local part. */
-  int findEmailEnd(int offset) {
-    return findEmailEnd(offset, 0);
-  }
-
-  private int findEmailEnd(int offset, int nesting) {
-    if (text.getCharacter(offset) != '@'
-        || !isAsciiAlphanumeric(text.getCharacter(offset + 1))
-        || nesting == MAX_EMAIL_NESTING
-        || findScientificEnd(offset + 1) >= 0) {
-      return -1;
-    }
-    Address host = findHostOrEmail(offset + 1, nesting + 1);
-    return host == null || host.isEmail ? -1 : host.end;
+    boolean hasPort =
+        hostEnd >= 0
+            && text.getCharacter(hostEnd) == ':'
+            && isDigit(text.getCharacter(hostEnd + 1));
+    return new Labels(offset, hasPort ? text.skipWhile(hostEnd + 1, Characters::isDigit) : hostEnd);
   }
 
   /** Digits with an exponent are a number, whatever follows them. */

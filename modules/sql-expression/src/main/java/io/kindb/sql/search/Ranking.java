@@ -2,12 +2,10 @@ package io.kindb.sql.search;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -66,21 +64,15 @@ public final class Ranking {
 
   /** Implements {@code ts_rank}. */
   public float rankByFrequency() {
-    var operandsByLexeme = new TreeMap<byte[], TsQuery.Operand>(Bytes.ORDER);
-    query
-        .listOperands()
-        .forEach(operand -> operandsByLexeme.putIfAbsent(operand.encodeLexeme(), operand));
-    if (vector.getLexemeCount() == 0 || operandsByLexeme.isEmpty()) {
+    List<TsQuery.Operand> operands = OperandSorter.listDistinctOperands(query, stepCounter);
+    if (vector.getLexemeCount() == 0 || operands.isEmpty()) {
       return 0;
     }
     boolean isConjunction =
         query instanceof TsQuery.Binary root
             && root.operator() != TsQuery.Operator.OR
-            && operandsByLexeme.size() > 1;
-    float rank =
-        isConjunction
-            ? rankPairs(operandsByLexeme.values())
-            : rankOccurrences(operandsByLexeme.values());
+            && operands.size() > 1;
+    float rank = isConjunction ? rankPairs(operands) : rankOccurrences(operands);
     rank = hasFlag(BY_LOG_LENGTH) ? (float) (rank / computeLog2(countOccurrences() + 1)) : rank;
     rank /= hasFlag(BY_LENGTH) ? (float) countOccurrences() : 1;
     rank /= hasFlag(BY_LEXEME_COUNT) ? (float) vector.getLexemeCount() : 1;

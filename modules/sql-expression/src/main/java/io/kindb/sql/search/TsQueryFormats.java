@@ -24,6 +24,23 @@ public final class TsQueryFormats {
     return text.toString();
   }
 
+  /** Removes the weights and prefix flags from a result of {@link #formatText}. */
+  public static String stripOperandFlags(String text) {
+    if (text.indexOf(':') < 0) {
+      return text;
+    }
+    var stripped = new StringBuilder(text.length());
+    boolean isQuoted = false;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      isQuoted ^= character == '\'';
+      if (isQuoted || ":*ABCD".indexOf(character) < 0) {
+        stripped.append(character);
+      }
+    }
+    return stripped.toString();
+  }
+
   private static void appendNode(StringBuilder text, TsQuery node, boolean needsParentheses) {
     text.append(needsParentheses ? "( " : "");
     switch (node) {

@@ -264,7 +264,7 @@ public final class SqlType {
 
   /** Returns whether the stored key of a value follows its SQL equality and order. */
   public boolean hasOrderedKey() {
-    return getScalarType() != JSONB;
+    return getScalarType() != JSONB && getScalarType() != TSQUERY;
   }
 
   /** Returns whether the type has equality and order. */

@@ -4,6 +4,7 @@ import io.kindb.catalog.Interval;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.ValueCodec;
+import io.kindb.sql.search.TsQueryFormats;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ public final class ValueOrder {
     return switch (left) {
       case String text when type == SqlType.JSONB ->
           WORK_PER_JSON_CHARACTER * ((long) text.length() + ((String) right).length());
+      case String text when type == SqlType.TSQUERY ->
+          (long) text.length() + ((String) right).length();
       case String text -> Math.min(text.length(), ((String) right).length());
       case byte[] bytes -> Math.min(bytes.length, ((byte[]) right).length);
       case BigDecimal number -> Math.min(number.precision(), ((BigDecimal) right).precision());
@@ -89,6 +92,7 @@ public final class ValueOrder {
     return switch (value) {
       case String text when type == SqlType.CHAR -> ValueCodec.stripPadding(text);
       case String text when type == SqlType.JSONB -> JsonOrder.createHashKey(text);
+      case String text when type == SqlType.TSQUERY -> TsQueryFormats.stripOperandFlags(text);
       case String _ when type == SqlType.JSON -> throw createIncomparableError();
       case BigDecimal number -> Numerics.stripTrailingZeros(number);
       case Double number -> number + 0.0;
@@ -117,6 +121,9 @@ public final class ValueOrder {
       case CHAR -> compareCodePoints(ValueCodec.stripPadding(left), ValueCodec.stripPadding(right));
       case JSONB ->
           left.equals(right) ? 0 : JsonOrder.compare(JsonText.parse(left), JsonText.parse(right));
+      case TSQUERY ->
+          compareCodePoints(
+              TsQueryFormats.stripOperandFlags(left), TsQueryFormats.stripOperandFlags(right));
       case JSON -> throw createIncomparableError();
       default -> compareCodePoints(left, right);
     };

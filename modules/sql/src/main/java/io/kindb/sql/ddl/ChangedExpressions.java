@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.DataType;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
@@ -16,12 +17,13 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the immutable expressions whose result may have changed since release 0.2.0. A false
- * positive costs a rebuild, and a false negative gives wrong results.
+ * Recognizes the immutable expressions whose result may have changed since an earlier release. A
+ * false positive costs a rebuild, and a false negative gives wrong results.
  */
 public record ChangedExpressions(ExpressionBinder binder) {
   private static final Set<String> COMPARISON_OPERATORS =
@@ -43,11 +45,30 @@ public record ChangedExpressions(ExpressionBinder binder) {
   private static final String SIMPLE_PATH =
       "(?s)(?![\\s{}]*$)(?!.*\\p{javaWhitespace}[-+\\p{Nd}])[^\\\\]*";
 
+  /** Part of the name of each function or type that splits a text, or ranks or makes a query. */
+  private static final Pattern SEARCH_NAME = Pattern.compile("to_tsvector|tsquery|ts_rank");
+
   /** Returns whether the index may have entries that differ from those of this release. */
   public static boolean affectsIndex(@Nullable IndexExpressions expressions) {
     return expressions != null
         && expressions.semanticsVersion() < IndexExpressions.SEMANTICS_VERSION
         && affectsTexts(expressions.columns(), expressions.listComputedTexts());
+  }
+
+  /**
+   * Returns whether release 0.4.0 may have computed other entries for the index. They differ only
+   * for rare values, so it stays in use until it is rebuilt.
+   */
+  static boolean affectsSearchIndex(@Nullable IndexExpressions expressions) {
+    if (expressions == null
+        || expressions.semanticsVersion() >= IndexExpressions.SEARCH_SEMANTICS_VERSION) {
+      return false;
+    }
+    boolean readsQuery =
+        expressions.columns().stream()
+            .anyMatch(column -> column.type().dataType() == DataType.TSQUERY);
+    return expressions.listComputedTexts().stream()
+        .anyMatch(text -> readsQuery || SEARCH_NAME.matcher(text).find());
   }
 
   /** Returns whether the rows of {@code table} may violate {@code check} in this release. */

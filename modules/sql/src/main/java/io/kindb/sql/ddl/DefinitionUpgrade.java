@@ -61,11 +61,7 @@ record DefinitionUpgrade(
     for (Index index : table.indexes()) {
       if (index.state() == ElementState.PUBLIC
           && ChangedExpressions.affectsIndex(index.expressions())) {
-        upgrades.add(
-            new DefinitionUpgrade(
-                "REINDEX INDEX " + formatName(table.namespace(), index.name()),
-                draft -> replaceIndex(draft, table, index),
-                null));
+        upgrades.add(createIndexUpgrade(table, index));
       }
     }
     for (Column column : table.columns()) {
@@ -84,6 +80,24 @@ record DefinitionUpgrade(
       }
     }
     return upgrades;
+  }
+
+  /** As {@link #listUpgrades}, for the indexes of release 0.4.0 that compute with text search. */
+  static List<DefinitionUpgrade> listSearchUpgrades(Table table) {
+    return table.indexes().stream()
+        .filter(
+            index ->
+                index.state() == ElementState.PUBLIC
+                    && ChangedExpressions.affectsSearchIndex(index.expressions()))
+        .map(index -> createIndexUpgrade(table, index))
+        .toList();
+  }
+
+  private static DefinitionUpgrade createIndexUpgrade(Table table, Index index) {
+    return new DefinitionUpgrade(
+        "REINDEX INDEX " + formatName(table.namespace(), index.name()),
+        draft -> replaceIndex(draft, table, index),
+        null);
   }
 
   /** A name without a schema means a relation of {@code namespace}, or else of {@code public}. */

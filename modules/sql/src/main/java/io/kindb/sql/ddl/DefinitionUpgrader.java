@@ -120,15 +120,16 @@ public final class DefinitionUpgrader {
 
   private static boolean hasOlderDefinition(Table table) {
     return Stream.of(
-            table.indexes().stream()
-                .flatMap(index -> Stream.ofNullable(index.expressions()))
-                .map(IndexExpressions::semanticsVersion),
-            table.checks().stream().map(CheckConstraint::semanticsVersion),
-            table.columns().stream()
-                .filter(column -> column.defaultExpression() != null)
-                .map(Column::defaultSemanticsVersion))
-        .flatMap(Function.identity())
-        .anyMatch(version -> version < IndexExpressions.SEMANTICS_VERSION);
+                table.indexes().stream()
+                    .flatMap(index -> Stream.ofNullable(index.expressions()))
+                    .map(IndexExpressions::semanticsVersion),
+                table.checks().stream().map(CheckConstraint::semanticsVersion),
+                table.columns().stream()
+                    .filter(column -> column.defaultExpression() != null)
+                    .map(Column::defaultSemanticsVersion))
+            .flatMap(Function.identity())
+            .anyMatch(version -> version < IndexExpressions.SEMANTICS_VERSION)
+        || !DefinitionUpgrade.listSearchUpgrades(table).isEmpty();
   }
 
   private void startPolling() {
@@ -154,7 +155,8 @@ public final class DefinitionUpgrader {
   private @Nullable Task findNextTask() {
     Schema schema = requireNonNull(schemas.findLatestSchema());
     Task task = findTableTask(schema.getCatalog());
-    return task != null ? task : findViewTask(schema);
+    task = task != null ? task : findViewTask(schema);
+    return task != null ? task : findSearchTask(schema.getCatalog());
   }
 
   private @Nullable Task findTableTask(Catalog catalog) {
@@ -164,12 +166,7 @@ public final class DefinitionUpgrader {
       if (table.isVisible() && !table.equals(previousTablesById.get(table.id()))) {
         for (DefinitionUpgrade upgrade : DefinitionUpgrade.listUpgrades(catalog, table)) {
           if (!hasFailed(table.id(), upgrade)) {
-            return new Task(
-                table.id(),
-                table.namespace(),
-                draft -> table.equals(draft.findTable(table.id())),
-                upgrade,
-                null);
+            return createTask(table, upgrade, null);
           }
         }
         reportDefaults(table);
@@ -204,6 +201,31 @@ public final class DefinitionUpgrader {
       }
     }
     return null;
+  }
+
+  /** A node of release 0.4.0 would still write its own entries into the new index. */
+  private @Nullable Task findSearchTask(Catalog catalog) {
+    return catalog.tables().stream()
+        .filter(Table::isVisible)
+        .flatMap(
+            table ->
+                DefinitionUpgrade.listSearchUpgrades(table).stream()
+                    .filter(upgrade -> !hasFailed(table.id(), upgrade))
+                    .map(
+                        upgrade ->
+                            createTask(table, upgrade, ClusterFeature.CONVERTED_DEFINITIONS)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Task createTask(
+      Table table, DefinitionUpgrade upgrade, @Nullable ClusterFeature feature) {
+    return new Task(
+        table.id(),
+        table.namespace(),
+        draft -> table.equals(draft.findTable(table.id())),
+        upgrade,
+        feature);
   }
 
   private boolean hasFailed(int relationId, DefinitionUpgrade upgrade) {

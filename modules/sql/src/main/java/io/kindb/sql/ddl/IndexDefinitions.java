@@ -9,6 +9,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TermSource;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.expression.BoundCall;
@@ -64,7 +65,10 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
     IndexExpressions rebound = rebindExpressions(old);
     return rebound.columns().equals(old.columns()) && rebound.keys().equals(old.keys())
         ? index
-        : index.withExpressions(rebound);
+        : index.withExpressions(
+            ChangedExpressions.affectsSearchIndex(old)
+                ? rebound.withSemanticsVersion(old.semanticsVersion())
+                : rebound);
   }
 
   private boolean isUnchanged(Column old) {
@@ -127,7 +131,12 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
               SqlException.Field.HINT, "For LIKE on text, use the operator class gin_trgm_ops.");
     }
     return new IndexExpressions(
-        columns, List.copyOf(keys), predicate, IndexExpressions.SEMANTICS_VERSION);
+        columns,
+        List.copyOf(keys),
+        predicate,
+        draft.isFeatureActive(ClusterFeature.CONVERTED_DEFINITIONS)
+            ? IndexExpressions.SEARCH_SEMANTICS_VERSION
+            : IndexExpressions.SEMANTICS_VERSION);
   }
 
   private static void checkImmutable(BoundExpression expression, String role) {

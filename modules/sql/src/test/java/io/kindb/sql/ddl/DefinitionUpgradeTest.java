@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -91,6 +92,40 @@ class DefinitionUpgradeTest {
     createOlderDefinitions("CREATE INDEX ON items (id) WHERE " + predicate);
 
     assertThatThrownBy(this::applyOnlyUpgrade).hasMessageContaining("invalid regular expression");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "USING gin (to_tsvector('simple', label)) | 1",
+        "(label) WHERE query = 'rat' | 1",
+        "USING gin (words) | 0",
+        "(query, lower(label)) | 1",
+        "(lower(label)) | 0"
+      })
+  void rebuildsASearchIndexOnceEvenAfterARename(String definition, int upgradeCount) {
+    fixture.executeStatements(
+        "ALTER TABLE items ADD query tsquery, ADD words tsvector; CREATE INDEX a ON items "
+            + definition);
+    editTable(
+        builder ->
+            builder.indexes.replaceAll(
+                index ->
+                    index.withExpressions(
+                        index
+                            .expressions()
+                            .withSemanticsVersion(IndexExpressions.SEMANTICS_VERSION))));
+    fixture.executeStatements("ALTER TABLE items RENAME label TO title");
+
+    List<DefinitionUpgrade> upgrades = DefinitionUpgrade.listSearchUpgrades(getTable());
+    assertThat(upgrades).hasSize(upgradeCount);
+    assertThat(ChangedExpressions.affectsIndex(getTable().indexes().getFirst().expressions()))
+        .isFalse();
+    upgrades.forEach(upgrade -> fixture.editCatalog(getTable(), upgrade.edit()));
+
+    assertThat(DefinitionUpgrade.listSearchUpgrades(getTable())).isEmpty();
   }
 
   @Test
