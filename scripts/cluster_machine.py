@@ -5,6 +5,7 @@ All machines call the same methods in the same order. Each method acts only on t
 
 import argparse
 import contextlib
+import os
 import shutil
 import subprocess
 import time
@@ -104,7 +105,9 @@ class Machine:
     def kill_nodes(self, cluster: Cluster, node_indexes: Iterable[int]) -> None:
         """Servers: kills their nodes among `node_indexes`."""
         for index in cluster.processes_by_index.keys() & node_indexes:
-            cluster.processes_by_index.pop(index).kill()
+            process = cluster.processes_by_index.pop(index)
+            process.kill()
+            process.wait()
             with open(self.directory / f"{cluster.name}-node-{index}.log", "a") as log:
                 print(KILL_MARKER, file=log)
 
@@ -178,6 +181,16 @@ class Machine:
         if self.is_controller:
             self.start_process(f"giant-{name}",
                                self.build_giant_command(hosts, "delete", first_number, count, period_seconds)).wait()
+
+    def undo_latest_giant(self, cluster: Cluster) -> None:
+        """Controller: finds the latest giant delete with psql, and undoes it."""
+        if self.is_controller:
+            delete_id = subprocess.check_output(
+                ["psql", "-XAt", "-c",
+                 f"SELECT delete_id FROM kindb.deletes WHERE row_count > {self.options.descendants} LIMIT 1",
+                 f"postgresql://kindb@{cluster.format_hosts(1)}/kindb"],
+                env={**os.environ, "PGPASSWORD": os.environ["KINDB_PASSWORD"]}, text=True).strip()
+            self.run_admin(cluster, "undo", "--delete", delete_id, "--apply")
 
     def start_mix(self, name: str, cluster: Cluster, hosts: str, *arguments: object,
                   **process_arguments: Any) -> subprocess.Popen[bytes]:
