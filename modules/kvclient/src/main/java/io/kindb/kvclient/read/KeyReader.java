@@ -229,7 +229,7 @@ public final class KeyReader {
 
   ReadWindow getWindow() {
     if (window == null) {
-      window = new ReadWindow(this, gateway.loop());
+      window = new ReadWindow(this, gateway);
     }
     return window;
   }

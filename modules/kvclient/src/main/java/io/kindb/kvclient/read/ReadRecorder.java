@@ -77,7 +77,7 @@ final class ReadRecorder {
     var validator =
         new ReadValidator(
             new ReadSender(gateway, tag, sender.getPartitionCount(), sender::throwIfCancelled),
-            new ReadWindow(reader, gateway.loop()),
+            new ReadWindow(reader, gateway),
             target.getUnobservedReadTime());
     return (reads == null ? Promise.of(false) : validator.validateReads(reads))
         .then(

@@ -3,6 +3,7 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 
 import io.kindb.catalog.MemoryRefusals;
+import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryAccount;
@@ -37,14 +38,16 @@ final class ReadWindow {
   static final int YIELDING_PAGE_SIZE = 512;
 
   private final KeyReader reader;
+  private final Gateway gateway;
   private final EventLoop loop;
   private boolean isYieldingEnabled = true;
   private long readRowCount;
   private int expectedRowBytes = INITIAL_ROW_BYTES;
 
-  ReadWindow(KeyReader reader, EventLoop loop) {
+  ReadWindow(KeyReader reader, Gateway gateway) {
     this.reader = reader;
-    this.loop = loop;
+    this.gateway = gateway;
+    loop = gateway.loop();
   }
 
   void disableYielding() {
@@ -54,11 +57,15 @@ final class ReadWindow {
   /** Returns the size of a round that would be of use for {@code desiredBytes}. */
   int computeRoundBytes(long desiredBytes) {
     if (mustYield()) {
-      return YIELDING_ROUND_BYTES * loop.getScheduler().getLongReads().getRoundScale();
+      int roundBytes = YIELDING_ROUND_BYTES * loop.getScheduler().getLongReads().getRoundScale();
+      // More nodes share the work of a round, but this loop still decodes all of it.
+      int nodeFactor = (int) Math.sqrt(Math.max(1, gateway.cluster().getMemberIds().size() / 3));
+      return Math.min(roundBytes * nodeFactor, Math.max(roundBytes, limitBytes(MAX_ROUND_BYTES)));
     }
-    if (desiredBytes <= UNRESERVED_BYTES) {
-      return UNRESERVED_BYTES;
-    }
+    return desiredBytes <= UNRESERVED_BYTES ? UNRESERVED_BYTES : limitBytes(desiredBytes);
+  }
+
+  private int limitBytes(long desiredBytes) {
     long freeBytes = loop.getMemoryBudget().getFreeBytes(MemoryUse.SCANS);
     return Math.clamp(
         Math.min(desiredBytes, freeBytes / ROUNDS_PER_FREE_SHARE),

@@ -1,11 +1,18 @@
 package io.kindb.simulator.cascade;
 
 import io.kindb.control.AdminRequest;
+import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.TwoClientTestBase;
 import java.util.List;
 
 /** Finds deletes, and undoes them with a report of one line for each category. */
 abstract class UndoTestBase extends TwoClientTestBase {
+  UndoTestBase() {}
+
+  UndoTestBase(SimulatedCluster cluster) {
+    super(cluster);
+  }
+
   void setRetention(int seconds) {
     simulation.await(
         cluster.callAdmin(new AdminRequest.Configure(null, null, null, null, null, seconds)));

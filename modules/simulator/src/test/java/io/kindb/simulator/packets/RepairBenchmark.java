@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Prints the simulated time, the frames and the calls of the statements that examine and repair a
@@ -18,6 +19,8 @@ import java.util.TreeMap;
  * refuse}, {@code check} and {@code undo}. The property {@code divisor} divides the rows.
  */
 final class RepairBenchmark {
+  private static final int NODE_COUNT = 48;
+  private static final long MEMORY_BUDGET_BYTES = 1 << 30;
   private static final int DIVISOR = Integer.getInteger("divisor", 1);
   private static final int FIRST_ID = 10_000_000;
   private static final int USER_COUNT = 35_000 / DIVISOR;
@@ -26,7 +29,7 @@ final class RepairBenchmark {
   private static final int COMMENT_COUNT = 374_000 / DIVISOR;
   private static final int ROWS_PER_INSERT = 20_000;
 
-  private final SimulatedCluster cluster = SimulatedCluster.startWithLoops(1, 48, 4_096, 3);
+  private final SimulatedCluster cluster = startCluster();
   private final Simulation simulation = cluster.getSimulation();
   private final SimulatedConnection connection = cluster.connect(0);
   private final MixTraffic traffic =
@@ -52,6 +55,18 @@ final class RepairBenchmark {
 
   static void main(String[] arguments) {
     Arrays.stream(arguments).forEach(new RepairBenchmark()::runCase);
+  }
+
+  private static SimulatedCluster startCluster() {
+    var cluster = SimulatedCluster.startWithLoops(1, NODE_COUNT, 4_096, 3);
+    IntStream.range(0, NODE_COUNT).forEach(cluster::killNode);
+    for (int index = 0; index < NODE_COUNT; index++) {
+      cluster.getMachine(index).setMemoryBudgetBytes(MEMORY_BUDGET_BYTES);
+      cluster.startNode(index);
+    }
+    cluster.waitUntilReady();
+    cluster.getSimulation().runFor(60_000);
+    return cluster;
   }
 
   private void runCase(String name) {
@@ -87,7 +102,7 @@ final class RepairBenchmark {
     var result = connection.execute(sql);
     MixTraffic.Report report = traffic.runUntil(/* requestsPerMilli= */ 1, result::isDone);
     System.out.printf(
-        "%s%n  %s%n  %d ms, %d frames, %s%n  The mix: %s%n",
+        "%s%n  %.200s%n  %d ms, %d frames, %s%n  The mix: %s%n",
         sql,
         result.getValue(),
         simulation.getNowMillis() - startMillis,

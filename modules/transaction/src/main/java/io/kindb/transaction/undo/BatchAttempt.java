@@ -9,17 +9,20 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Slices;
 import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowAccess;
-import io.kindb.transaction.RowWrites;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.RowConditions;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which changes of a batch can be undone at one snapshot, and writes those. The commit
  * checks every key and reference again, like any other.
+ *
+ * <p>An <i>optimistic</i> attempt assumes that all keys are free and all parents exist, without
+ * reading them. If it {@link #writesAllChanges} and commits, the assumptions have held.
  */
 final class BatchAttempt {
   /** What earlier batches have decided about the deleted rows that had a referenced key. */
@@ -44,10 +50,12 @@ final class BatchAttempt {
     boolean isPlanned(byte[] key);
   }
 
+  private final EventLoop loop;
   private final RowAccess rows;
   private final ConstraintErrors errors;
   private final EarlierRows earlierRows;
   private final List<Restoration> restorations;
+  private final boolean isOptimistic;
   private final SortedMap<Integer, List<Restoration>> restorationsByTableId = new TreeMap<>();
 
   /** The first change that needs each primary or UNIQUE key. */
@@ -59,14 +67,18 @@ final class BatchAttempt {
   private final Set<byte[]> storedParentKeys = KeyMap.createLookupSet();
 
   BatchAttempt(
+      EventLoop loop,
       RowAccess rows,
       ConstraintErrors errors,
       EarlierRows earlierRows,
-      List<Restoration> restorations) {
+      List<Restoration> restorations,
+      boolean isOptimistic) {
+    this.loop = loop;
     this.rows = rows;
     this.errors = errors;
     this.earlierRows = earlierRows;
     this.restorations = restorations;
+    this.isOptimistic = isOptimistic;
     for (Restoration restoration : restorations) {
       if (restoration.isPending()) {
         restorationsByTableId
@@ -79,45 +91,51 @@ final class BatchAttempt {
   Promise<Unit> decideChanges() {
     return forEachTable(this::readReferencingRows)
         .then(_ -> forEachTable(this::checkKeys))
-        .then(_ -> forEachTable(this::readParents))
-        .map(
+        .then(_ -> isOptimistic ? Promise.done() : forEachTable(this::readParents))
+        .then(
             _ -> {
               restorations.forEach(
                   restoration -> skippedKeys.addAll(restoration.listSkippedKeys()));
-              boolean hasChanged = true;
-              while (hasChanged) {
-                hasChanged = false;
-                for (Restoration restoration : restorations) {
-                  hasChanged |= restoration.isPending() && applyMissingParents(restoration);
-                }
-              }
-              return Unit.VALUE;
+              return Promise.repeatWhile(this::applyMissingParents);
             });
   }
 
-  void writeChanges(UndoProgress progress) {
-    RowWrites writes = rows.getWrites();
+  /** Returns whether no change is skipped, wholly or in part. */
+  boolean writesAllChanges() {
+    return restorations.stream()
+        .allMatch(restoration -> restoration.skipReason == null && !restoration.lacksReference);
+  }
+
+  Promise<Unit> writeChanges(UndoProgress progress) {
     Map<byte[], Restoration> updatesByKey = KeyMap.createMap();
-    for (Restoration restoration : restorations) {
-      if (!restoration.isPending()) {
-        continue;
+    return Slices.forEach(
+            loop,
+            restorations.stream().filter(Restoration::isPending).toList(),
+            restoration -> {
+              progress.markUndone(restoration.item, restoration.lacksReference);
+              writeChange(restoration, updatesByKey);
+            })
+        .then(_ -> Slices.forEach(loop, List.copyOf(updatesByKey.values()), this::writeUpdate));
+  }
+
+  /** The references of one row are collected in {@code updatesByKey}. */
+  private void writeChange(Restoration restoration, Map<byte[], Restoration> updatesByKey) {
+    Row row = restoration.getNewRow();
+    if (restoration.isReference()) {
+      Restoration first = updatesByKey.putIfAbsent(row.key(), restoration);
+      if (first != null) {
+        first.setValues(restoration.restoreColumns(first.getNewRow().values()));
       }
-      progress.markUndone(restoration.item, restoration.lacksReference);
-      Row row = restoration.getNewRow();
-      if (restoration.isReference()) {
-        Restoration first = updatesByKey.putIfAbsent(row.key(), restoration);
-        if (first != null) {
-          first.setValues(restoration.restoreColumns(first.getNewRow().values()));
-        }
-      } else {
-        writes.restoreRow(restoration.getTable(), requireNonNull(restoration.oldRow), row.values());
-      }
+    } else {
+      rows.getWrites()
+          .restoreRow(restoration.getTable(), requireNonNull(restoration.oldRow), row.values());
     }
-    for (Restoration update : updatesByKey.values()) {
-      errors.createRowValidator(update.getTable().getTable()).accept(update.getNewRow().values());
-      writes.updateRow(
-          update.getTable(), requireNonNull(update.oldRow), update.getNewRow().values());
-    }
+  }
+
+  private void writeUpdate(Restoration update) {
+    errors.createRowValidator(update.getTable().getTable()).accept(update.getNewRow().values());
+    rows.getWrites()
+        .updateRow(update.getTable(), requireNonNull(update.oldRow), update.getNewRow().values());
   }
 
   private Promise<Unit> forEachTable(
@@ -137,15 +155,18 @@ final class BatchAttempt {
       return Promise.done();
     }
     var keyValues = new ArrayList<@Nullable Object[]>();
-    group.forEach(reference -> keyValues.add(requireNonNull(reference.findKeyValues()).toArray()));
-    return rows.getReads()
-        .getRows(table, keyValues)
-        .map(
+    return Slices.forEach(
+            loop,
+            group,
+            reference -> keyValues.add(requireNonNull(reference.findKeyValues()).toArray()))
+        .then(_ -> rows.getReads().getRows(table, keyValues))
+        .then(
             storedRows -> {
-              for (int index = 0; index < group.size(); index++) {
-                group.get(index).setStoredRow(storedRows.get(index), earlierRows::isPlanned);
-              }
-              return Unit.VALUE;
+              Iterator<@Nullable Row> remaining = storedRows.iterator();
+              return Slices.forEach(
+                  loop,
+                  group,
+                  reference -> reference.setStoredRow(remaining.next(), earlierRows::isPlanned));
             });
   }
 
@@ -153,15 +174,19 @@ final class BatchAttempt {
     List<Restoration> group =
         pending.stream().filter(restoration -> !restoration.isPlanned).toList();
     Consumer<@Nullable Object[]> validator = errors.createRowValidator(table.getTable());
-    for (Restoration restoration : group) {
-      try {
-        validator.accept(restoration.getNewRow().values());
-        table.checkIndexValues(restoration.getNewRow().values());
-      } catch (SqlException violation) {
-        restoration.skipReason = violation.getMessage();
-      }
-    }
-    Promise<Unit> checked = checkKey(table, null, group);
+    Promise<Unit> checked =
+        Slices.forEach(
+                loop,
+                group,
+                restoration -> {
+                  try {
+                    validator.accept(restoration.getNewRow().values());
+                    table.checkIndexValues(restoration.getNewRow().values());
+                  } catch (SqlException violation) {
+                    restoration.skipReason = violation.getMessage();
+                  }
+                })
+            .then(_ -> checkKey(table, null, group));
     for (IndexSchema index : table.getIndexes()) {
       if (index.isUnique() && index.getIndex().state() == ElementState.PUBLIC) {
         checked = checked.then(_ -> checkKey(table, index, group));
@@ -182,22 +207,26 @@ final class BatchAttempt {
     String reason =
         "another row has its key in \"%s\""
             .formatted(index == null ? table.getTable().primaryKeyName() : index.getIndex().name());
-    return rows.getWrites()
-        .findConflicts(table, index, rowValues, /* keysOnly= */ true)
-        .map(
-            conflicts -> {
-              for (int position = 0; position < writers.size(); position++) {
-                Restoration writer = writers.get(position);
+    Promise<List<@Nullable Row>> lookup =
+        isOptimistic
+            ? Promise.of(Collections.nCopies(writers.size(), null))
+            : rows.getWrites().findConflicts(table, index, rowValues, /* keysOnly= */ true);
+    return lookup.then(
+        conflicts -> {
+          Iterator<@Nullable Row> remaining = conflicts.iterator();
+          return Slices.forEach(
+              loop,
+              writers,
+              writer -> {
                 Row row = writer.getNewRow();
-                Row conflict = conflicts.get(position);
+                Row conflict = remaining.next();
                 byte[] key = index == null ? row.key() : RowConditions.computeUniqueKey(index, row);
                 if ((conflict != null && !(writer.isReference() && conflict.isSameRow(row)))
                     || (key != null && holdersByKey.putIfAbsent(key, writer) != null)) {
                   writer.skipReason = reason;
                 }
-              }
-              return Unit.VALUE;
-            });
+              });
+        });
   }
 
   private Promise<Unit> readParents(TableSchema table, List<Restoration> group) {
@@ -206,14 +235,24 @@ final class BatchAttempt {
 
   private Promise<Unit> readParents(Edge edge, List<Restoration> group) {
     Map<byte[], @Nullable Object[]> valuesByKey = KeyMap.createMap();
-    for (Restoration child : group) {
-      byte[] key = findParentKey(edge, child);
-      if (key != null && !holdersByKey.containsKey(key) && !earlierRows.isPlanned(key)) {
-        valuesByKey.computeIfAbsent(
-            key,
-            _ -> edge.getReverseIndex().getKeyCodec().extractValues(child.getNewRow().values()));
-      }
-    }
+    return Slices.forEach(
+            loop,
+            group,
+            child -> {
+              byte[] key = findParentKey(edge, child);
+              if (key != null && !holdersByKey.containsKey(key) && !earlierRows.isPlanned(key)) {
+                valuesByKey.computeIfAbsent(
+                    key,
+                    _ ->
+                        edge.getReverseIndex()
+                            .getKeyCodec()
+                            .extractValues(child.getNewRow().values()));
+              }
+            })
+        .then(_ -> readParents(edge, valuesByKey));
+  }
+
+  private Promise<Unit> readParents(Edge edge, Map<byte[], @Nullable Object[]> valuesByKey) {
     IndexSchema index = Edges.findParentIndex(edge);
     if (index == null) {
       return rows.getReads()
@@ -242,6 +281,16 @@ final class BatchAttempt {
                         1))
                 .fetchRows()
                 .map(parents -> !parents.isEmpty() && storedParentKeys.add(entry.getKey())));
+  }
+
+  /** Makes one pass over the batch, and yields whether it has changed a decision. */
+  private Promise<Boolean> applyMissingParents() {
+    boolean[] hasChanged = {false};
+    return Slices.forEach(
+            loop,
+            restorations,
+            child -> hasChanged[0] |= child.isPending() && applyMissingParents(child))
+        .map(_ -> hasChanged[0]);
   }
 
   /** Applies the action of each edge whose parent is missing. Returns whether there was one. */
@@ -273,7 +322,7 @@ final class BatchAttempt {
     }
     return !earlierRows.isSkipped(key)
         && !skippedKeys.contains(key)
-        && (storedParentKeys.contains(key) || earlierRows.isPlanned(key));
+        && (isOptimistic || storedParentKeys.contains(key) || earlierRows.isPlanned(key));
   }
 
   private static byte @Nullable [] findParentKey(Edge edge, Restoration child) {

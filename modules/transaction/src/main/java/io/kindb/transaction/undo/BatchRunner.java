@@ -5,6 +5,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.Slices;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.runtime.Promise;
@@ -15,6 +16,7 @@ import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.constraint.ConstraintErrors;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
   private final LongSet skippedKeyHashes = new LongOpenHashSet();
   private final LongSet plannedKeyHashes = new LongOpenHashSet();
 
+  /** Whether every batch so far has been written in full, without reading its keys and parents. */
+  private boolean isOptimistic;
+
   BatchRunner(
       Gateway gateway,
       Database database,
@@ -46,6 +51,7 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
     this.request = request;
     this.errors = errors;
     this.retries = retries;
+    isOptimistic = request.applies();
   }
 
   UndoReport getReport() {
@@ -66,29 +72,57 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
     return !plannedKeyHashes.isEmpty() && plannedKeyHashes.contains(Keys.computeHash(key));
   }
 
-  /**
-   * Undoes {@code units}, each of which is one change or a cycle of rows. A commit that is refused
-   * for a row is divided, until the unit is found or the new snapshot shows the cause.
-   */
+  /** Undoes {@code units}, each of which is one change or a cycle of rows. */
   Promise<Unit> undoUnits(List<List<UndoItem>> units) {
-    List<UndoItem> items = units.stream().flatMap(List::stream).toList();
-    return runBatch(items, null)
+    if (!isOptimistic) {
+      return undoWithReads(units);
+    }
+    return runBatch(listItems(units), /* isOptimisticBatch= */ true, null)
+        .recover(failure -> isRowError(failure) ? Promise.of(false) : Promise.failed(failure))
+        .then(
+            isDone -> {
+              isOptimistic &= isDone;
+              return isDone ? Promise.done() : undoWithReads(units);
+            });
+  }
+
+  /**
+   * A commit that is refused for a row is divided, until the unit is found or the new snapshot
+   * shows the cause.
+   */
+  private Promise<Unit> undoWithReads(List<List<UndoItem>> units) {
+    List<UndoItem> items = listItems(units);
+    return runBatch(items, /* isOptimisticBatch= */ false, null)
+        .map(_ -> Unit.VALUE)
         .recover(
             failure -> {
-              if (!(failure instanceof SqlException error
-                  && ROW_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2)))) {
+              if (!isRowError(failure)) {
                 return Promise.failed(failure);
               }
               int middle = units.size() / 2;
               return middle == 0
-                  ? runBatch(items, error.getMessage())
-                  : undoUnits(units.subList(0, middle))
-                      .then(_ -> undoUnits(units.subList(middle, units.size())));
+                  ? runBatch(items, /* isOptimisticBatch= */ false, failure.getMessage())
+                      .map(_ -> Unit.VALUE)
+                  : undoWithReads(units.subList(0, middle))
+                      .then(_ -> undoWithReads(units.subList(middle, units.size())));
             });
   }
 
-  /** With a {@code skipReason}, it writes nothing. */
-  private Promise<Unit> runBatch(List<UndoItem> items, @Nullable String skipReason) {
+  private static List<UndoItem> listItems(List<List<UndoItem>> units) {
+    return units.stream().flatMap(List::stream).toList();
+  }
+
+  private static boolean isRowError(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && ROW_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2));
+  }
+
+  /**
+   * With a {@code skipReason}, it writes nothing. Yields false, without any effect, if an
+   * optimistic batch would skip a change.
+   */
+  private Promise<Boolean> runBatch(
+      List<UndoItem> items, boolean isOptimisticBatch, @Nullable String skipReason) {
     return retries
         .runOperation(
             () ->
@@ -97,16 +131,22 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
                         progress ->
                             database.executeAutocommit(
                                 createSettings(progress),
-                                rows -> runAttempt(rows, items, progress, skipReason))))
-        .map(
-            restorations -> {
-              restorations.forEach(this::recordOutcome);
-              return Unit.VALUE;
-            });
+                                rows ->
+                                    createRestorations(rows, items, progress, skipReason)
+                                        .then(
+                                            restorations ->
+                                                runAttempt(
+                                                    rows,
+                                                    restorations,
+                                                    progress,
+                                                    isOptimisticBatch)))))
+        .then(
+            restorations ->
+                Slices.forEach(gateway.loop(), restorations, this::recordOutcome)
+                    .map(_ -> !restorations.isEmpty()));
   }
 
-  /** The progress is confirmed after the reads, so no row that they saw has been restored since. */
-  private Promise<List<Restoration>> runAttempt(
+  private Promise<List<Restoration>> createRestorations(
       RowAccess rows, List<UndoItem> items, UndoProgress progress, @Nullable String skipReason) {
     Schema schema = rows.getSchema();
     Optional<DatabaseLock> lock = DatabaseLock.findLock(schema.getCatalog(), request.databaseId());
@@ -114,21 +154,41 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
       throw lock.get().createAccessError();
     }
     progress.beginAttempt();
-    List<Restoration> restorations =
-        items.stream().map(item -> new Restoration(item, schema, progress)).toList();
-    if (skipReason != null) {
-      restorations.forEach(restoration -> restoration.skipReason = skipReason);
-    }
-    var attempt = new BatchAttempt(rows, errors, this, restorations);
+    var restorations = new ArrayList<Restoration>(items.size());
+    return Slices.forEach(
+            gateway.loop(),
+            items,
+            item -> {
+              restorations.add(new Restoration(item, schema, progress));
+              if (skipReason != null) {
+                restorations.getLast().skipReason = skipReason;
+              }
+            })
+        .map(_ -> restorations);
+  }
+
+  /**
+   * Yields the decided {@code restorations}, or none. The progress is confirmed after the reads, so
+   * no change is skipped for a row that has been restored since.
+   */
+  private Promise<List<Restoration>> runAttempt(
+      RowAccess rows,
+      List<Restoration> restorations,
+      UndoProgress progress,
+      boolean isOptimisticBatch) {
+    var attempt =
+        new BatchAttempt(gateway.loop(), rows, errors, this, restorations, isOptimisticBatch);
     return attempt
         .decideChanges()
-        .then(_ -> progress.confirmLocks())
-        .map(
+        .then(
             _ -> {
-              if (request.applies()) {
-                attempt.writeChanges(progress);
+              boolean skipsChange = !attempt.writesAllChanges();
+              if (skipsChange && isOptimisticBatch) {
+                return Promise.of(List.of());
               }
-              return restorations;
+              return (skipsChange ? progress.confirmLocks() : Promise.done())
+                  .then(_ -> request.applies() ? attempt.writeChanges(progress) : Promise.done())
+                  .map(_ -> restorations);
             });
   }
 

@@ -31,7 +31,9 @@ final class DeleteLister {
   private static final int ROUND_BUDGET_DIVISOR = 128;
 
   /** A leader decodes whole pages for each request, so this bounds its memory. */
-  private static final int REQUEST_WINDOW = 32;
+  private static final int REQUESTS_PER_NODE = 11;
+
+  private static final int MAX_REQUEST_WINDOW = 512;
 
   private static final int MIN_RESPONSE_BYTES = 1 << 10;
   private static final int MAX_RESULT_COUNT = 1_024;
@@ -129,7 +131,9 @@ final class DeleteLister {
                         && cursor.hasMore
                         && cursor.deletes.size() <= cursor.lastResponseCount / 2)
             .toList();
-    return Parallel.forEach(depleted, REQUEST_WINDOW, this::fillCursor).map(_ -> mergeCursors());
+    int nodeCount = Math.max(3, gateway.cluster().getMemberIds().size());
+    int windowSize = Math.min(REQUESTS_PER_NODE * nodeCount, MAX_REQUEST_WINDOW);
+    return Parallel.forEach(depleted, windowSize, this::fillCursor).map(_ -> mergeCursors());
   }
 
   private Promise<Unit> fillCursor(Cursor cursor) {

@@ -20,25 +20,32 @@ import java.util.function.Predicate;
  * of a delete, so a round asks twice as many partitions as the previous one while it is small.
  */
 final class PageReader {
-  private static final int MAX_ROUND_PARTITION_COUNT = 32;
-  private static final int TARGET_ROUND_BYTES = 1 << 20;
+  static final int DEFAULT_MAX_PARTITION_COUNT = 32;
+
+  /** A round aims at this size for each partition that it may ask. */
+  private static final int TARGET_BYTES_PER_PARTITION = 32 << 10;
 
   private record Cursor(int partitionId, long afterPageId) {}
 
+  /** {@code items} has the selected changes. */
+  private record Page(List<UndoItem> items, boolean startsResponse) {}
+
   private final DeleteSource source;
   private final SortedSet<Integer> tableIds;
+  private final int maxPartitionCount;
   private final ArrayDeque<Cursor> cursors = new ArrayDeque<>();
 
-  /** The selected changes of each page that was read and not yet removed. */
-  private final ArrayDeque<List<UndoItem>> pages = new ArrayDeque<>();
+  /** The pages that were read and not yet removed. */
+  private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
   private int roundPartitionCount = 1;
 
   /** {@code tableIds} is empty for the references. */
-  PageReader(DeleteSource source, SortedSet<Integer> tableIds) {
+  PageReader(DeleteSource source, SortedSet<Integer> tableIds, int maxPartitionCount) {
     this(
         source,
         tableIds,
+        maxPartitionCount,
         summary ->
             tableIds.isEmpty()
                 ? summary.referenceCount() > 0
@@ -47,9 +54,13 @@ final class PageReader {
 
   /** Reads only the partitions whose summaries satisfy {@code partitionFilter}. */
   PageReader(
-      DeleteSource source, SortedSet<Integer> tableIds, Predicate<DeleteSummary> partitionFilter) {
+      DeleteSource source,
+      SortedSet<Integer> tableIds,
+      int maxPartitionCount,
+      Predicate<DeleteSummary> partitionFilter) {
     this.source = source;
     this.tableIds = tableIds;
+    this.maxPartitionCount = maxPartitionCount;
     source
         .getSummaries()
         .forEach(
@@ -65,7 +76,12 @@ final class PageReader {
   }
 
   List<UndoItem> removePage() {
-    return pages.remove();
+    return pages.remove().items;
+  }
+
+  /** Returns whether the next page came from the same request as the one before it. */
+  boolean isInsideResponse() {
+    return !pages.element().startsResponse;
   }
 
   boolean hasUnreadPages() {
@@ -87,9 +103,11 @@ final class PageReader {
             byteCounts -> {
               roundPartitionCount =
                   Math.clamp(
-                      TARGET_ROUND_BYTES / Math.max(1, Collections.max(byteCounts)),
+                      (long) TARGET_BYTES_PER_PARTITION
+                          * maxPartitionCount
+                          / Math.max(1, Collections.max(byteCounts)),
                       1,
-                      Math.min(2 * roundPartitionCount, MAX_ROUND_PARTITION_COUNT));
+                      Math.min(2 * roundPartitionCount, maxPartitionCount));
               return Unit.VALUE;
             });
   }
@@ -115,7 +133,7 @@ final class PageReader {
           items.add(new UndoItem(address, index, change));
         }
       }
-      pages.add(items);
+      pages.add(new Page(items, page.pageId() == response.pages().getFirst().pageId()));
     }
     if (response.hasMore()) {
       cursors.add(new Cursor(partitionId, response.pages().getLast().pageId()));

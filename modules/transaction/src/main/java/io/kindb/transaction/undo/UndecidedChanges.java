@@ -84,7 +84,12 @@ final class UndecidedChanges {
 
   /** Must precede {@link #resolveItem}. {@code memoryCheck} runs after each round of pages. */
   Promise<Unit> readChanges(DeleteSource source, Runnable memoryCheck) {
-    var reader = new PageReader(source, new TreeSet<>(), summary -> summary.undecidedCount() > 0);
+    var reader =
+        new PageReader(
+            source,
+            new TreeSet<>(),
+            PageReader.DEFAULT_MAX_PARTITION_COUNT,
+            summary -> summary.undecidedCount() > 0);
     return Promise.repeatWhile(
         () -> {
           while (reader.hasBufferedPage()) {

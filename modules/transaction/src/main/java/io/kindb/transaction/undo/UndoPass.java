@@ -2,29 +2,39 @@ package io.kindb.transaction.undo;
 
 import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.function.LongConsumer;
 
 /**
- * Reads the rows of one level of tables, or else the references, and undoes them one batch at a
- * time. See journal/design/undo-pacing.md.
+ * Reads the rows of one level of tables, or else the references, and undoes them in batches. See
+ * journal/design/undo-pacing.md.
  */
 final class UndoPass {
-  /** A batch costs two log entries in each of its partitions, however few rows they have. */
   private static final int MIN_BATCH_COUNT = 2_048;
+  private static final int MAX_BATCH_COUNT = 16_384;
 
-  private static final int MIN_BATCH_BYTES = 256 << 10;
+  /** A batch costs two log entries in each of its partitions, however few rows they have. */
+  private static final int CHANGES_PER_PARTITION = 4;
+
+  /** A batch is also full at this size for each of the changes that it may have. */
+  private static final int BYTES_PER_CHANGE = 128;
+
+  /** The write buffers must have this size for each change of a batch above the minimum. */
+  private static final int WRITE_BUFFER_BYTES_PER_CHANGE = 8 << 10;
 
   /** Bounds the added time of an undo whose batches are slow. */
   private static final long MAX_PAUSE_MILLIS = 50;
 
   /** Changes that are committed together, in units that cannot be divided. */
-  private static final class Batch {
+  private final class Batch {
     final List<List<UndoItem>> units = new ArrayList<>();
     private int itemCount;
     private long byteCount;
@@ -36,7 +46,7 @@ final class UndoPass {
     }
 
     boolean isFull() {
-      return itemCount >= MIN_BATCH_COUNT || byteCount >= MIN_BATCH_BYTES;
+      return itemCount >= fullBatchCount || byteCount >= (long) BYTES_PER_CHANGE * fullBatchCount;
     }
   }
 
@@ -46,6 +56,10 @@ final class UndoPass {
   private final UndecidedChanges undecidedChanges;
   private final LongConsumer memoryCheck;
   private final DeferredRows deferredRows;
+  private final int fullBatchCount;
+
+  /** Completes when the last batch so far has been read. */
+  private Promise<?> lastRead = Promise.done();
 
   /**
    * @param memoryCheck reserves the heap of the undo with that of this pass, or throws
@@ -62,12 +76,30 @@ final class UndoPass {
     this.runner = runner;
     this.undecidedChanges = undecidedChanges;
     this.memoryCheck = memoryCheck;
-    reader = new PageReader(source, tableIds);
     deferredRows = new DeferredRows(gateway.getLatestSchema(), tableIds);
+    long bufferBytes =
+        MemoryClass.WRITE_BUFFERS.computeShareBytes(gateway.cluster().getMinMemoryBudgetBytes());
+    fullBatchCount =
+        Math.clamp(
+            Math.min(
+                (long) CHANGES_PER_PARTITION * gateway.getLatestSchema().getPartitionCount(),
+                bufferBytes / WRITE_BUFFER_BYTES_PER_CHANGE),
+            MIN_BATCH_COUNT,
+            MAX_BATCH_COUNT);
+    reader =
+        new PageReader(
+            source,
+            tableIds,
+            PageReader.DEFAULT_MAX_PARTITION_COUNT * fullBatchCount / MIN_BATCH_COUNT);
   }
 
+  /**
+   * The commit of a large batch waits for the slowest of thousands of partitions, so the next one
+   * is prepared meanwhile. Rows that depend on each other are deferred, and then run in order.
+   */
   Promise<Unit> undoChanges() {
-    return Promise.repeatWhile(() -> readBatch().then(this::undoBatch))
+    return Parallel.forEach(
+            Collections.nCopies(isPipelined() ? 2 : 1, Unit.VALUE), _ -> undoBatches())
         .then(
             _ ->
                 deferredRows.getHeapBytes() == 0
@@ -76,6 +108,25 @@ final class UndoPass {
                         .loop()
                         .executeBlocking(deferredRows::sortUnits)
                         .then(this::undoInOrder));
+  }
+
+  private boolean isPipelined() {
+    return fullBatchCount > MIN_BATCH_COUNT;
+  }
+
+  private Promise<Unit> undoBatches() {
+    return Promise.repeatWhile(
+            () -> {
+              Promise<Batch> batch = lastRead.then(_ -> readBatch());
+              lastRead = batch;
+              return batch.then(this::undoBatch);
+            })
+        .recover(
+            failure -> {
+              // The other sequence of batches ends at its next read.
+              lastRead = Promise.failed(failure);
+              return Promise.failed(failure);
+            });
   }
 
   /**
@@ -115,7 +166,9 @@ final class UndoPass {
     var batch = new Batch();
     return Promise.repeatWhile(
             () -> {
-              while (reader.hasBufferedPage() && !batch.isFull()) {
+              // Two references of one row would make concurrent batches conflict.
+              while (reader.hasBufferedPage()
+                  && (!batch.isFull() || (isPipelined() && reader.isInsideResponse()))) {
                 for (UndoItem recorded : reader.removePage()) {
                   UndoItem item = undecidedChanges.resolveItem(recorded);
                   if (item != null && !deferredRows.tryAddItem(item)) {
