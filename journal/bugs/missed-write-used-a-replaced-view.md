@@ -16,8 +16,7 @@ The allowlist accepted every change of a view and every new function. But a func
 A block is additive only if the functions and views that triggers may reach by name are the same afterwards.
 Treating every view so was rejected: a migration often exposes its new column in a view, and would get 40001 on a busy table.
 
-A missed write still reads the tables from before the block, itself or in a trigger. The block may write such a table after that write has committed,
-so only a lock from the start, or a record of every writer's reads, would exclude this. `TableLockRuleTest.writeThatTheBackfillMissesReadsTheBlocksRows` shows it.
+A missed write still read the tables from before the block, which has [its own fix](missed-write-read-the-rows-before-the-block.md).
 
 ## Cost
 

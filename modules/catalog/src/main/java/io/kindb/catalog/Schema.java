@@ -30,6 +30,7 @@ public final class Schema {
   private final List<Integer> exclusiveTableIds;
   private final Set<Integer> orderedIndexIds;
   private final List<Publication> publications;
+  private final List<TableSchema> tablesWithUnpublishedColumns;
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
   public Schema(Catalog catalog, int partitionCount) {
@@ -75,6 +76,8 @@ public final class Schema {
         publicTablesByName.put(new TableName(table.namespace(), table.name()), tableSchema);
       }
     }
+    tablesWithUnpublishedColumns =
+        tablesById.values().stream().filter(TableSchema::hasUnpublishedColumn).toList();
     for (ForeignKey key : catalog.foreignKeys()) {
       edgesById.put(
           key.id(), new Edge(key, getTable(key.childTableId()), getTable(key.parentTableId())));
@@ -109,6 +112,7 @@ public final class Schema {
     exclusiveTableIds = original.exclusiveTableIds;
     orderedIndexIds = original.orderedIndexIds;
     publications = original.publications;
+    tablesWithUnpublishedColumns = original.tablesWithUnpublishedColumns;
     partitionCount = original.partitionCount;
     tablesById = original.tablesById;
     publicTablesByName = original.publicTablesByName;
@@ -154,6 +158,10 @@ public final class Schema {
   /** See {@link CopyMark#exclusiveTableIds}. */
   public List<Integer> listExclusiveTableIds() {
     return exclusiveTableIds;
+  }
+
+  public List<TableSchema> listTablesWithUnpublishedColumns() {
+    return tablesWithUnpublishedColumns;
   }
 
   /** Returns the publications of all databases. */

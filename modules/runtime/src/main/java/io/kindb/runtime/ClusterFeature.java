@@ -127,6 +127,9 @@ public enum ClusterFeature {
   /** The catalog has functions and triggers. */
   ROUTINES(5),
 
+  /** Internal rows record whether a backfill's block or its concurrent writers use a table. */
+  TABLE_CLAIMS(6),
+
   /** A commit logs each statement's changes of its published rows, besides its net effect. */
   ROW_EVENTS(6),
 

@@ -24,9 +24,13 @@ class TableLockRuleTest extends TwoClientTestBase {
   private static final String FIRST_BACKFILL = "UPDATE tasks SET first = points;";
   private static final String SECOND_BACKFILL = "UPDATE tasks SET second = points;";
   private static final String UPDATE = "UPDATE tasks SET points = points + 100 WHERE id = 1;";
+  private static final String INSERT_VERSION = "INSERT INTO versions VALUES (7);";
+  private static final String INSERT_DEPENDENT_TASK =
+      "INSERT INTO tasks VALUES (0, 0, (SELECT max(number) FROM versions));";
 
   @BeforeEach
   void createTables() {
+    cluster.waitUntilLatestVersionIsActive();
     client.query(
         """
         CREATE TABLE projects (id int PRIMARY KEY, name text);
@@ -327,17 +331,87 @@ class TableLockRuleTest extends TwoClientTestBase {
     assertThat(countRows("report WHERE first IS NULL")).isEqualTo(1);
   }
 
-  @Test
-  @ExpectedFailure("the insert misses the backfill, but reads the tables from before the block")
-  void writeThatTheBackfillMissesReadsTheBlocksRows() {
-    client.query(BEGIN + FIRST_BACKFILL + "INSERT INTO versions VALUES (7)");
-    Promise<SqlResult> insert =
-        otherClient.execute("INSERT INTO tasks VALUES (0, 0, (SELECT max(number) FROM versions))");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        BEGIN + FIRST_BACKFILL + INSERT_VERSION,
+        BEGIN + INSERT_VERSION + FIRST_BACKFILL,
+        BEGIN + FIRST_BACKFILL + "UPDATE versions SET number = 7",
+        "BEGIN;" + INSERT_VERSION + "ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL
+      })
+  void writeThatTheBackfillMissesReadsTheBlocksRows(String block) {
+    client.query("INSERT INTO versions VALUES (1)");
+    client.query(block);
+    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
+    assertThat(
+            otherClient.awaitResult("INSERT INTO tasks SELECT 200, max(id) FROM projects").error())
+        .isNull();
+    assertThat(
+            otherClient
+                .awaitResult("INSERT INTO projects SELECT 10 + max(number) FROM versions")
+                .error())
+        .isNull();
+    Promise<SqlResult> insert = otherClient.execute(INSERT_DEPENDENT_TASK);
     simulation.runFor(500);
     client.query("COMMIT");
     simulation.await(insert).requireSuccess();
 
     assertThat(countRows("tasks WHERE id = 0 AND points = 7")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO tasks VALUES (0, 0, -1)",
+        "INSERT INTO tasks VALUES (0, 0, get_version())",
+        "BEGIN; INSERT INTO tasks VALUES (0); UPDATE tasks SET points = (SELECT max(number) FROM versions) WHERE id = 0; COMMIT"
+      })
+  void triggerOrLaterStatementOfAMissedWriteReadsTheBlocksRows(String write) {
+    client.query(
+        """
+        CREATE FUNCTION get_version() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(number) FROM versions';
+        CREATE FUNCTION set_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.points := get_version(); RETURN NEW; END';
+        CREATE TRIGGER set_version BEFORE INSERT ON tasks FOR EACH ROW WHEN (NEW.points < 0) EXECUTE FUNCTION set_version()""");
+    client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION);
+    Promise<SqlResult> result = otherClient.execute(write);
+    simulation.runFor(500);
+    client.query("COMMIT");
+    simulation.await(result).requireSuccess();
+
+    assertThat(countRows("tasks WHERE id = 0 AND points = 7")).isEqualTo(1);
+  }
+
+  @Test
+  void blockCannotWriteATableThatAMissedWriteHasRead() {
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query(INSERT_DEPENDENT_TASK);
+
+    assertThat(client.awaitResult(INSERT_VERSION).getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+
+    // The claim of the writers ends with the block.
+    client.query("ROLLBACK");
+    client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION);
+    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
+  }
+
+  @Test
+  void backfillLocksItsTableIfWritersReadWhatTheBlockHasWritten() {
+    client.query(BEGIN + INSERT_VERSION);
+    otherClient.query(INSERT_DEPENDENT_TASK);
+    client.query(FIRST_BACKFILL);
+
+    assertThat(otherClient.awaitResult(UPDATE).getSqlState())
+        .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+  }
+
+  @Test
+  void openTransactionThatPrecedesTheBlockCannotCommitAMissedWriteWithAnOutdatedRead() {
+    otherClient.query("BEGIN;" + INSERT_DEPENDENT_TASK);
+    client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION);
+
+    assertThat(otherClient.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   private void createRateTrigger() {

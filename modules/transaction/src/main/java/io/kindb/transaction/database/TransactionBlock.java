@@ -47,6 +47,7 @@ final class TransactionBlock implements Transaction, NestingBlock {
     return state.getTransactionSchema().isStaging()
         ? Promise.start(() -> migration.prepareStatement(body, settings))
             .then(prepared -> runStatement(settings, prepared))
+            .then(result -> migration.finishStatement(settings).map(_ -> result))
         : runStatement(settings, body);
   }
 

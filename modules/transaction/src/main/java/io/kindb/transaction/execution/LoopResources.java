@@ -12,6 +12,7 @@ public record LoopResources(
     ChainMonitor chains,
     StatementQueue statementQueue,
     OpenBlocks openBlocks,
+    TableClaims tableClaims,
     TreeDeletePolicy treeDeletes) {
 
   public LoopResources(Gateway gateway, NodeResources node) {
@@ -21,6 +22,7 @@ public record LoopResources(
         new ChainMonitor(gateway, node.createErrors(ZoneOffset.UTC)),
         new StatementQueue(gateway.loop()),
         new OpenBlocks(gateway.loop()),
+        new TableClaims(gateway),
         new TreeDeletePolicy());
   }
 }

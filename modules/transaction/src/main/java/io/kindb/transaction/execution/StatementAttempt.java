@@ -4,6 +4,7 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
@@ -235,6 +236,14 @@ final class StatementAttempt implements RowAccess {
   /** Returns whether the writes would be the same whatever rows a cascade has removed since. */
   boolean hasOnlyPlainInserts() {
     return (writes == null || writes.hasOnlyInserts()) && !keys.isVersionConfirmed();
+  }
+
+  boolean hasWrites() {
+    return writes != null;
+  }
+
+  boolean writesTable(TableSchema table) {
+    return writes != null && writes.concernsTables(Set.of(table.getId()));
   }
 
   boolean sharesPatchLock() {

@@ -299,6 +299,10 @@ final class StatementReads implements RowReads {
     return earlierStatementCount;
   }
 
+  List<TableSchema> getReadTables() {
+    return readTables;
+  }
+
   boolean hasReadTable() {
     return !readTables.isEmpty();
   }

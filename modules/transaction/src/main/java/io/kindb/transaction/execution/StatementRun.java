@@ -201,8 +201,19 @@ public final class StatementRun<T> {
     }
   }
 
-  /** An error may result from inconsistent reads too. */
   private Promise<T> runValidatedBody(StatementAttempt attempt) {
+    Promise<T> value = runBodyAndValidateReads(attempt);
+    WriterReads reads = state.findWriterReads(attempt.schema);
+    if (reads == null) {
+      return value;
+    }
+    return isNested
+        ? value.andFinally(() -> reads.recordReads(attempt))
+        : value.then(bodyResult -> reads.checkStatement(attempt).map(_ -> bodyResult));
+  }
+
+  /** An error may result from inconsistent reads too. */
+  private Promise<T> runBodyAndValidateReads(StatementAttempt attempt) {
     return body.run(attempt)
         .handle(
             value -> attempt.getReads().validateReads().map(_ -> value),

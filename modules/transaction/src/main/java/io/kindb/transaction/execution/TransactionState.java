@@ -19,6 +19,7 @@ import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
@@ -84,6 +85,7 @@ public final class TransactionState {
   private boolean usedConflictLookup;
   private boolean closed;
   private @Nullable NestingBlock nestingBlock;
+  private @Nullable WriterReads writerReads;
   private ActionLog actionLog = ActionLog.NONE;
   private boolean isSoleStatementRunning;
   private long targetSelectionCount;
@@ -113,6 +115,27 @@ public final class TransactionState {
 
   @Nullable NestingBlock findNestingBlock() {
     return nestingBlock;
+  }
+
+  /**
+   * Returns null if no read under {@code schema} can have to follow another session's block. One
+   * under REPEATABLE READ does not in PostgreSQL either.
+   */
+  @Nullable WriterReads findWriterReads(Schema schema) {
+    if ((nestingBlock == null && schema.listTablesWithUnpublishedColumns().isEmpty())
+        || repeatableSnapshot != null
+        || !transactionSchema.followsLatestVersion()
+        || !gateway.clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS)) {
+      return null;
+    }
+    if (writerReads == null) {
+      writerReads = new WriterReads(this);
+    }
+    return writerReads;
+  }
+
+  public TableClaims getTableClaims() {
+    return resources.tableClaims();
   }
 
   void setActionLog(ActionLog actionLog) {

@@ -62,6 +62,11 @@ public final class Migration implements SchemaStaging {
     return expanded.then(_ -> getLockRule().prepareStatement(body, access, settings));
   }
 
+  /** Takes the table locks that the writes of a successful statement need. */
+  public Promise<Unit> finishStatement(StatementSettings settings) {
+    return getLockRule().finishStatement(settings);
+  }
+
   public void recordSavepoint() {
     if (lockRule != null) {
       lockRule.recordSavepoint();

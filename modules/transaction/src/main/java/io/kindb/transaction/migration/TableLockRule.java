@@ -1,7 +1,13 @@
 package io.kindb.transaction.migration;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ColumnBackfill;
@@ -11,9 +17,13 @@ import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.TableAccess;
+import io.kindb.transaction.constraint.PendingCascades;
+import io.kindb.transaction.execution.TableClaims;
 import io.kindb.transaction.execution.TransactionState;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a block locks the existing tables that it has named in DDL, its <i>altered</i>
@@ -22,7 +32,8 @@ import java.util.TreeSet;
  *
  * <ul>
  *   <li>One {@link ColumnBackfill} of an additive block locks nothing. A write that it has missed
- *       is ordered after the block.
+ *       is ordered after the block, so it must not read a table that the block writes ({@link
+ *       TableClaims}).
  *   <li>A later statement that names only other tables locks those instead, provided that they are
  *       unchanged since the backfill's snapshot.
  *   <li>So does the update of a table without foreign keys, such as that of a tool's version table.
@@ -49,6 +60,9 @@ final class TableLockRule {
   private final Set<Integer> readLockedTableIds = new TreeSet<>();
 
   private Phase phase = Phase.NO_ACCESS;
+
+  /** The target of the online backfill, as other sessions have it. */
+  private @Nullable Table backfilledTable;
 
   TableLockRule(TransactionState state, MigrationJob job) {
     this.state = state;
@@ -128,8 +142,64 @@ final class TableLockRule {
     if (phase != Phase.NO_ACCESS || !job.isAdditive()) {
       return lockAlteredTables(sources.listAlteredTableIds(), settings).map(_ -> backfill);
     }
-    phase = Phase.ONLINE;
-    return Promise.of(rows -> runOnline(backfill, update.table().getId(), readTableIds, rows));
+    int tableId = update.table().getId();
+    backfilledTable =
+        job.createBackfillCatalog().tables().stream()
+            .filter(table -> table.id() == tableId)
+            .findAny()
+            .orElseThrow();
+    // Every concurrent UPDATE reads the backfilled table.
+    return (listWrittenTableIds().contains(tableId) ? Promise.of(false) : tryClaimWrittenTables())
+        .then(
+            isClaimed -> {
+              if (!isClaimed) {
+                return lockAlteredTables(sources.listAlteredTableIds(), settings)
+                    .map(_ -> backfill);
+              }
+              phase = Phase.ONLINE;
+              return Promise.of(rows -> runOnline(backfill, tableId, readTableIds, rows));
+            });
+  }
+
+  /** See {@link Migration#finishStatement}. */
+  Promise<Unit> finishStatement(StatementSettings settings) {
+    return phase != Phase.ONLINE || !sources.hasSnapshot()
+        ? Promise.done()
+        : tryClaimWrittenTables()
+            .then(
+                isClaimed ->
+                    isClaimed
+                        ? Promise.done()
+                        : lockAlteredTables(sources.listAlteredTableIds(), settings));
+  }
+
+  /** Yields false if a concurrent writer of the backfilled table has read one of them. */
+  private Promise<Boolean> tryClaimWrittenTables() {
+    if (!state.getGateway().clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS)) {
+      return Promise.of(true);
+    }
+    Table table = requireNonNull(backfilledTable);
+    return Promise.all(
+            listWrittenTableIds().stream()
+                .filter(id -> id != table.id())
+                .map(
+                    id ->
+                        state.getTableClaims().tryClaimTable(table, id, TableClaims.Claimant.BLOCK))
+                .toList())
+        .map(granted -> !granted.contains(false));
+  }
+
+  /** Returns the existing tables that the block or its cascades may have written. */
+  private Set<Integer> listWrittenTableIds() {
+    Schema view = state.getTransactionSchema().getCurrent();
+    var cascades = new PendingCascades(view, state.getBuffer());
+    return sources.listExistingTableIds(
+        view.getTables().stream()
+            .filter(
+                table ->
+                    state.getBuffer().mayHaveChanges(table.getId()) || cascades.affectsRead(table))
+            .map(TableSchema::getId)
+            .collect(Collectors.toSet()));
   }
 
   private <T> Promise<T> runOnline(
