@@ -43,6 +43,16 @@ The command was killed at eight times from 0.8 to 2.3 s after its start, and the
 Six imports were started on three nodes of 0.4.0, and finished with a reverse slot by the new command: one before the rolling upgrade, one during it, and four after it.
 Of those four, 0.4.0 had drained one and stopped one at a deferrable key. All had the source's rows and sequence values. This was a single run outside CI.
 
-## What remains
+## A source that is reverted with its memory
 
-A source that is restored with its memory, as from a snapshot of a running virtual machine, keeps its start time. If its WAL also passes the imported LSN before the node connects again, only `verify` shows the difference.
+It keeps its start time, and its WAL can pass the imported LSN before the node connects again. So each connection needs a proof of the history. Only the chosen one was built.
+
+| Proof | Verdict |
+|---|---|
+| None: compare all rows after any lost connection | Sound, but each failover would add a full comparison to the cutover |
+| A value that the node writes into the source before each batch | 20 catalog writes a second, or a third slot |
+| The slot's confirmed LSN equals the stored one | Fails whenever the node stops between a commit and its confirmation |
+| Replay from the confirmed LSN, and match the last commit's LSN and time | Chosen. The confirmed LSN is reverted with the source, and only the node advances it |
+| For the copy, whose snapshot is ahead of the stream: the publication's comment | Chosen. It is one write for each snapshot |
+
+The start time is still compared, since a restore from files can pair a slot with the WAL of another time.

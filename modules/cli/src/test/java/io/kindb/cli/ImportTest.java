@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kindb.catalog.DatabaseLock;
+import io.kindb.cli.client.LockSession;
 import io.kindb.cli.client.SqlConnections;
 import io.kindb.testing.PostgresServer;
 import java.io.IOException;
@@ -31,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports from a real PostgreSQL into real nodes. Each test has a database of its own in both. */
 @Timeout(300)
@@ -630,6 +634,60 @@ class ImportTest {
 
     assertFailure(runImportCommand(0, "finish"), "public.items: 1 rows");
     assertSuccess(runImportCommand(0, "abort"));
+  }
+
+  /** The replaced function gives each server the same start time, as a memory snapshot does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"discarded", "added", "none"})
+  void comparesAllRowsOnlyIfARevertedSourceHasAnotherHistory(String differingWrite)
+      throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE items (id int PRIMARY KEY);
+        CREATE OR REPLACE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz
+          LANGUAGE sql AS $$SELECT timestamptz '2026-01-01'$$""");
+    assertSuccess(startImport());
+    execute(source, "INSERT INTO items VALUES (1)");
+    source.close();
+    POSTGRES.saveFiles();
+    POSTGRES.startServer();
+    try (Connection connection = connectToSource();
+        Connection target = connectToTarget(0)) {
+      if (differingWrite.equals("discarded")) {
+        execute(connection, "INSERT INTO items VALUES (2)");
+      }
+      String lsn =
+          queryLines(
+                  connection,
+                  "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))")
+              .getFirst();
+      String query = "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '%s'";
+      waitUntil(() -> !queryLines(connection, query.formatted(lsn)).isEmpty());
+      assertThat(queryLines(target, "TABLE items")).contains("1");
+    }
+    POSTGRES.restoreFiles();
+    POSTGRES.startServer();
+    source = connectToSource();
+    assertFailure(runImportCommand(0, "finish"), "restored to an earlier state");
+    if (differingWrite.equals("added")) {
+      execute(source, "INSERT INTO items VALUES (3)");
+    }
+    execute(source, "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 2000000))");
+    assertSuccess(startImport());
+
+    if (differingWrite.equals("none")) {
+      execute(source, "INSERT INTO items VALUES (4)");
+      try (Connection target = connectToTarget(0)) {
+        waitUntil(() -> queryLines(target, "TABLE items").contains("4"));
+        execute(target, LockSession.formatTokenSetting(DatabaseLock.CONTROL_TOKEN));
+        assertThat(queryLines(target, "TABLE kindb_import.verified_source")).hasSize(1);
+      }
+      assertFinishWithEqualTables("items");
+    } else {
+      assertFailure(runImportCommand(0, "finish"), "public.items: ");
+      assertSuccess(runImportCommand(0, "abort"));
+    }
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ControlTables(SqlSession session) implements AutoCloseable {
   static final String POSITION_TABLE_NAME = "applied_position";
+  static final String LAST_COMMIT_TABLE_NAME = "last_commit";
 
   private static final String DEFINITIONS =
       """
@@ -52,8 +53,18 @@ record ControlTables(SqlSession session) implements AutoCloseable {
   /**
    * The transactions that committed below {@code lsn} are applied, and the first {@code
    * changeCount} changes of the one that committed at {@code lsn}.
+   *
+   * @param lastCommit the last of those that has changed an imported table
    */
-  record Position(long lsn, long changeCount) {}
+  record Position(long lsn, long changeCount, SourceCommit lastCommit) {}
+
+  /** Identifies a transaction, also between two histories of the source. */
+  record SourceCommit(long lsn, long commitMicros) {
+    /** Stands for an unknown commit below {@code endLsn}, and equals no commit of a source. */
+    static SourceCommit createUnknown(long endLsn) {
+      return new SourceCommit(endLsn - 1, 0);
+    }
+  }
 
   enum Action {
     VERIFY,
@@ -211,17 +222,26 @@ record ControlTables(SqlSession session) implements AutoCloseable {
    * Returns the start time of the source's server process whose rows the tables are known to have.
    */
   Optional<String> findVerifiedStartTime() throws SQLException {
+    return findRow(
+        "SELECT start_time FROM kindb_import.verified_source WHERE id = 1",
+        row -> row.getString(1));
+  }
+
+  /** Returns nothing if the table is absent, as it is in an import of release 0.4.0. */
+  private <T> Optional<T> findRow(String sql, SqlSession.RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
     try {
-      return session
-          .queryStrings("SELECT start_time FROM kindb_import.verified_source WHERE id = 1")
-          .stream()
-          .findFirst();
+      return session.queryRows(sql, mapper, parameters).stream().findFirst();
     } catch (SQLException exception) {
       if (SqlSession.isUndefinedTable(exception)) {
         return Optional.empty();
       }
       throw exception;
     }
+  }
+
+  void deleteVerifiedStartTime() throws SQLException {
+    session.updateRows("DELETE FROM kindb_import.verified_source WHERE id = 1");
   }
 
   /** Needs the lock, because an import of release 0.4.0 lacks the table. */
@@ -234,15 +254,47 @@ record ControlTables(SqlSession session) implements AutoCloseable {
   }
 
   Optional<Position> findPosition() throws SQLException {
-    return session
-        .queryRows(
+    List<long[]> rows =
+        session.queryRows(
             "SELECT lsn, change_count FROM kindb_import.applied_position",
-            row -> new Position(row.getLong(1), row.getLong(2)))
-        .stream()
-        .findFirst();
+            row -> new long[] {row.getLong(1), row.getLong(2)});
+    if (rows.isEmpty()) {
+      return Optional.empty();
+    }
+    long lsn = rows.getFirst()[0];
+    long changeCount = rows.getFirst()[1];
+    return Optional.of(
+        new Position(
+            lsn,
+            changeCount,
+            findLastCommit(lsn, changeCount).orElse(SourceCommit.createUnknown(lsn))));
+  }
+
+  /** Returns nothing if a node of release 0.4.0 has stored that position. */
+  Optional<SourceCommit> findLastCommit(long lsn, long changeCount) throws SQLException {
+    return findRow(
+        "SELECT commit_lsn, commit_micros FROM kindb_import.last_commit WHERE id = 1 AND lsn = ? AND change_count = ?",
+        row -> new SourceCommit(row.getLong(1), row.getLong(2)),
+        lsn,
+        changeCount);
+  }
+
+  /** Needs the lock, because an import of release 0.4.0 lacks the table. */
+  void setLastCommit(Position position) throws SQLException {
+    session.execute(
+        "CREATE TABLE IF NOT EXISTS kindb_import.last_commit (id bigint PRIMARY KEY, lsn bigint, change_count bigint, commit_lsn bigint, commit_micros bigint)");
+    session.updateRows(
+        """
+        INSERT INTO kindb_import.last_commit VALUES (1, ?, ?, ?, ?) ON CONFLICT (id) DO UPDATE SET lsn = excluded.lsn,
+          change_count = excluded.change_count, commit_lsn = excluded.commit_lsn, commit_micros = excluded.commit_micros""",
+        position.lsn,
+        position.changeCount,
+        position.lastCommit.lsn,
+        position.lastCommit.commitMicros);
   }
 
   void insertPosition(long lsn) throws SQLException {
+    setLastCommit(new Position(lsn, 0, SourceCommit.createUnknown(lsn)));
     session.updateRows(
         "INSERT INTO kindb_import.applied_position VALUES (?, 0) ON CONFLICT DO NOTHING", lsn);
   }

@@ -71,7 +71,7 @@ record Cutover(
 
   /**
    * The stream lacks the values of generated columns. It proves nothing about any row if the source
-   * has restarted, since that may have been from older files.
+   * has restarted, since that may have been from older files, or fails {@link SourceHistory}.
    */
   private Optional<String> findDifference() throws SQLException, InterruptedException {
     boolean isVerified =
@@ -79,7 +79,7 @@ record Cutover(
     progressListener.accept(
         isVerified
             ? "checking generated columns and constraints"
-            : "comparing all rows, since the source may have restarted");
+            : "comparing all rows, since the source may have been restored");
     try (var comparer = TableComparer.open(target)) {
       return findDifference(
           source, control.session(), comparer, /* comparesAllTables= */ !isVerified);

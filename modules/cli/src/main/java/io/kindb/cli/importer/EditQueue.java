@@ -30,6 +30,7 @@ final class EditQueue {
   private final TargetDatabase target;
   private final EditApplier applier;
   private final TableSchema positionTable;
+  private final TableSchema lastCommitTable;
   private final List<Entry> entries = new ArrayList<>();
   private long sizeBytes;
 
@@ -45,6 +46,8 @@ final class EditQueue {
     this.target = target;
     applier = target.createApplier(token);
     positionTable = target.getTable(DatabaseLock.CONTROL_SCHEMA, ControlTables.POSITION_TABLE_NAME);
+    lastCommitTable =
+        target.getTable(DatabaseLock.CONTROL_SCHEMA, ControlTables.LAST_COMMIT_TABLE_NAME);
     storedPosition = position;
     completePosition = position;
   }
@@ -86,9 +89,9 @@ final class EditQueue {
   /**
    * States that all transactions which committed below {@code lsn} have been added, and no other.
    */
-  void completeTransactions(long lsn) {
+  void completeTransactions(long lsn, ControlTables.SourceCommit lastCommit) {
     if (lsn > completePosition.lsn()) {
-      completePosition = new ControlTables.Position(lsn, 0);
+      completePosition = new ControlTables.Position(lsn, 0, lastCommit);
       completeCount = entries.size();
     }
   }
@@ -115,13 +118,18 @@ final class EditQueue {
   /** Divides {@code batch} if the rows that it replaces are too large for one commit. */
   private void commitBatch(List<Entry> batch, ControlTables.Position position)
       throws SQLException, InterruptedException {
-    var edits = new ArrayList<RowEdit>(batch.size() + 1);
+    var edits = new ArrayList<RowEdit>(batch.size() + 2);
     edits.add(
         new RowEdit(
             positionTable,
             List.of(0, 1),
             new Object[] {storedPosition.lsn(), storedPosition.changeCount()},
             new Object[] {position.lsn(), position.changeCount()}));
+    ControlTables.SourceCommit commit = position.lastCommit();
+    Object[] commitValues = {
+      1L, position.lsn(), position.changeCount(), commit.lsn(), commit.commitMicros()
+    };
+    edits.add(new RowEdit(lastCommitTable, List.of(0), commitValues, commitValues));
     batch.forEach(entry -> edits.add(entry.edit));
     try {
       target.applyEdits(

@@ -123,7 +123,9 @@ final class ImportAttempt {
               "TRUNCATE "
                   + tables.stream().map(SourceTable::sqlName).collect(Collectors.joining(", ")));
     }
+    SourceHistory.checkSnapshots(source, control);
     try (SourceSlot.SourceSnapshot snapshot = source.getSlot().exportSnapshot()) {
+      source.getSlot().recordSnapshot(source.getSession(), snapshot);
       run.setDetail("");
       new TableCopier(target, control, token, snapshot, run::setDetail)
           .copyTables(source, tables, jobCount);

@@ -34,6 +34,7 @@ final class SourceFollower implements AutoCloseable {
   private final Map<Long, SourceTable> tablesByOid = new HashMap<>();
   private final Map<Integer, RelationMapping> mappingsByOid = new HashMap<>();
   private final ControlTables.Position startPosition;
+  private final SourceHistory history;
   private final EditQueue queue;
   private final SqlSession replicationSession;
   private final PGReplicationStream stream;
@@ -41,6 +42,8 @@ final class SourceFollower implements AutoCloseable {
   /** That of the open transaction, or 0 between transactions. */
   private long commitLsn;
 
+  private long commitMicros;
+  private ControlTables.SourceCommit lastCommit;
   private long transactionChangeCount;
   private long editCount;
   private long lastEditLsn;
@@ -58,11 +61,15 @@ final class SourceFollower implements AutoCloseable {
     this.lag = lag;
     snapshotLsnsByOid = control.readSnapshotLsns();
     source.listTables().forEach(table -> tablesByOid.put(table.oid(), table));
-    startPosition = control.findPosition().orElseThrow();
-    queue = new EditQueue(target, token, startPosition);
     SourceSlot slot = source.getSlot();
     slot.terminateConsumer(source.getSession());
+    long confirmedLsn = slot.findConfirmedLsn(source.getSession()).orElse(0L);
+    history = new SourceHistory(control, confirmedLsn);
+    startPosition = history.getStartPosition();
+    lastCommit = startPosition.lastCommit();
+    queue = new EditQueue(target, token, startPosition);
     checkSlot();
+    SourceHistory.checkSnapshots(source, control);
     source.checkWalEnd(snapshotLsnsByOid.values().stream().reduce(startPosition.lsn(), Math::max));
     replicationSession = slot.url().openReplicationSession();
     try {
@@ -77,7 +84,7 @@ final class SourceFollower implements AutoCloseable {
               .withSlotName(slot.name())
               .withSlotOption("proto_version", 1)
               .withSlotOption("publication_names", slot.name())
-              .withStartPosition(LogSequenceNumber.valueOf(startPosition.lsn()))
+              .withStartPosition(LogSequenceNumber.valueOf(confirmedLsn))
               .withAutomaticFlush(false)
               .withStatusInterval((int) BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
               .start();
@@ -131,7 +138,7 @@ final class SourceFollower implements AutoCloseable {
     if (isIdle || queue.getCompleteLsn() >= endLsn) {
       if (isIdle && commitLsn == 0) {
         // A keepalive message reports how far the source has decoded.
-        queue.completeTransactions(stream.getLastReceiveLSN().asLong());
+        completeTransactions(stream.getLastReceiveLSN().asLong());
       }
       if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastCommitNanos)
           >= (queue.hasCompleteTransactions()
@@ -142,11 +149,18 @@ final class SourceFollower implements AutoCloseable {
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     }
-    LogSequenceNumber storedLsn = LogSequenceNumber.valueOf(queue.getStoredPosition().lsn());
-    stream.setAppliedLSN(storedLsn);
-    stream.setFlushedLSN(storedLsn);
+    if (!history.isReplaying()) {
+      LogSequenceNumber storedLsn = LogSequenceNumber.valueOf(queue.getStoredPosition().lsn());
+      stream.setAppliedLSN(storedLsn);
+      stream.setFlushedLSN(storedLsn);
+    }
     lag.recordPosition(queue.getAppliedLsn(), source::readFlushLsn);
     source.checkSchemaIfDue();
+  }
+
+  private void completeTransactions(long endLsn) throws SQLException {
+    history.advanceTo(endLsn);
+    queue.completeTransactions(endLsn, lastCommit);
   }
 
   private void commitQueue() throws SQLException, InterruptedException {
@@ -158,12 +172,13 @@ final class SourceFollower implements AutoCloseable {
     switch (message) {
       case PgOutputMessage.Begin begin -> {
         commitLsn = begin.commitLsn();
+        commitMicros = begin.commitMicros();
         transactionChangeCount = 0;
-        queue.completeTransactions(commitLsn);
+        completeTransactions(commitLsn);
       }
       case PgOutputMessage.Commit commit -> {
         commitLsn = 0;
-        queue.completeTransactions(commit.endLsn());
+        completeTransactions(commit.endLsn());
       }
       case PgOutputMessage.Relation relation -> {
         SourceTable table = tablesByOid.get(Integer.toUnsignedLong(relation.oid()));
@@ -192,9 +207,14 @@ final class SourceFollower implements AutoCloseable {
 
   private void handleChange(PgOutputMessage.Change change)
       throws SQLException, InterruptedException {
-    transactionChangeCount++;
+    if (++transactionChangeCount == 1) {
+      lastCommit = new ControlTables.SourceCommit(commitLsn, commitMicros);
+      history.addCommit(lastCommit);
+    }
     boolean isApplied =
-        commitLsn == startPosition.lsn() && transactionChangeCount <= startPosition.changeCount();
+        commitLsn < startPosition.lsn()
+            || (commitLsn == startPosition.lsn()
+                && transactionChangeCount <= startPosition.changeCount());
     boolean isCopied =
         commitLsn
             < requireNonNull(snapshotLsnsByOid.get(Integer.toUnsignedLong(change.relationOid())));
@@ -203,7 +223,7 @@ final class SourceFollower implements AutoCloseable {
       lastEditLsn = commitLsn;
       queue.addEdit(
           requireNonNull(mappingsByOid.get(change.relationOid())).convertChange(change),
-          new ControlTables.Position(commitLsn, transactionChangeCount));
+          new ControlTables.Position(commitLsn, transactionChangeCount, lastCommit));
     }
   }
 

@@ -123,6 +123,20 @@ record SourceSlot(SourceUrl url, String name) {
         .findFirst();
   }
 
+  /** Stores {@code snapshot}'s LSN in the source, which loses it if it is reverted further. */
+  void recordSnapshot(SqlSession source, SourceSnapshot snapshot) throws SQLException {
+    source.execute("COMMENT ON PUBLICATION %s IS '%d'".formatted(name, snapshot.lsn()));
+  }
+
+  /** Returns the LSN of the last {@link #recordSnapshot}, or 0. */
+  long readRecordedSnapshotLsn(SqlSession source) throws SQLException {
+    return source.queryLong(
+        """
+        SELECT coalesce(max(substring(obj_description(oid, 'pg_publication'), '^[0-9]{1,18}$')::bigint), 0)
+        FROM pg_publication WHERE pubname = ?""",
+        name);
+  }
+
   /** Waits for the source's running write transactions. */
   SourceSnapshot exportSnapshot() throws SQLException {
     return exportSnapshot(url.openReplicationSession());
