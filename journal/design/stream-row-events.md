@@ -11,10 +11,8 @@ The rejected options were reasoned about, and not built, except where stated.
 | A swap in one statement, which PostgreSQL refuses | A further update to NULL or a random value that passes the table's checks, or else 0A000 | PostgreSQL's 23505, which I built first: the manual allows swaps, and `ReplicationTest` publishes one |
 | DDL after a write in the same block | The event has the earlier name and publications, or the dropped table's definition | 0A000, which I also built for drops. The simulator's ordinary migrations failed |
 | A block changes constraints after a swap | The gateway plans under the definition of the statement and the last one, and orders the events by their positions | Logging the earlier indexes for the reader: a larger format for a rare case. Only the statement's definition: a subscriber that adds a UNIQUE constraint first would stop |
-| A swap whose key has only NOT NULL references | A random value without a parent, so a subscriber must defer that foreign key | A delete and an insert: the row stays alive. A free parent: there may be none, and then no sequence of updates exists. 0A000: it would refuse a statement that works with a default subscriber |
+| A swap whose key has only NOT NULL references | A free parent, or else 0A000, unless the foreign key is deferred. Without a free parent no sequence of updates exists, and PostgreSQL refuses the statement too | A delete and an insert, as in 0.4.0: the subscriber loses its own columns and children. A random value without a parent, which I built first: it stops a subscriber that enforces the key |
 | Older commits | Keep their order and LSNs | The new rules for delayed deletes: a resumed slot could release a row below its confirmed LSN, and lose it |
-
-A random temporary key is not checked against the stored rows. It comes from the top eighth of an integer type, so a table that fills that range can stop its subscriber with a duplicate key.
 
 ## Cost
 

@@ -7,7 +7,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.SlotReader;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -184,15 +183,50 @@ class StreamEventTest extends SlotTestBase {
     assertThat(readAllChanges()).map(change -> change.decodeNewRow().values()[1]).containsOnly(1L);
   }
 
-  @Test
-  @ExpectedFailure("the temporary key of an exchange of references has no parent")
-  void temporaryKeyOfAForeignKeyColumnHasAParent() {
+  /** The second form also gives the commit another condition on the only free parent. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; INSERT INTO cards VALUES (4, 40)"})
+  void temporaryKeyOfAForeignKeyColumnHasAParent(String laterSql) {
     createSeats("UNIQUE (list_id)");
-    connection.query("UPDATE seats SET list_id = 3 - list_id");
+    connection.query("ALTER PUBLICATION feed DROP TABLE lists, cards, seats");
+    connection.query("INSERT INTO lists SELECT generate_series(3, 40)");
+    connection.query("INSERT INTO seats SELECT i, i, i FROM generate_series(3, 39) i");
+    connection.query("ALTER PUBLICATION feed ADD TABLE seats");
+    connection.query("UPDATE seats SET list_id = 3 - list_id WHERE id < 3" + laterSql);
 
     assertThat(readAllChanges())
         .map(change -> change.decodeNewRow().values()[1])
-        .containsOnly(1L, 2L);
+        .containsExactlyInAnyOrder(40L, 1L, 2L);
+  }
+
+  @Test
+  void exchangeOfReferencesWithoutAFreeParentNeedsADeferredForeignKey() {
+    createSeats("UNIQUE (list_id)");
+    assertThat(executeForSqlState("UPDATE seats SET list_id = 3 - list_id")).isEqualTo("0A000");
+    connection.query(
+        "ALTER TABLE seats DROP CONSTRAINT seats_list_id_fkey, ADD FOREIGN KEY (list_id) REFERENCES lists INITIALLY DEFERRED");
+    connection.query("UPDATE seats SET list_id = 3 - list_id");
+
+    assertThat(readEvents()).hasSize(3);
+  }
+
+  /** The table has all but one in 16 of the values that a temporary key can take. */
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY", "NOT NULL UNIQUE"})
+  void temporaryKeyDiffersFromEveryStoredKey(String constraint) {
+    connection.query("CREATE TABLE seats (rank smallint %s)".formatted(constraint));
+    connection.query("INSERT INTO seats SELECT generate_series(1, 20)");
+    connection.query(
+        "INSERT INTO seats SELECT i FROM generate_series(28000, 32767) i WHERE i % 16 > 0");
+    connection.query("ALTER PUBLICATION feed ADD TABLE seats");
+    connection.query("UPDATE seats SET rank = 21 - rank WHERE rank <= 20");
+
+    assertThat(readAllChanges())
+        .map(change -> (Long) change.decodeNewRow().values()[0])
+        .filteredOn(rank -> rank > 20)
+        .hasSize(10)
+        .doesNotHaveDuplicates()
+        .allMatch(rank -> rank % 16 == 0);
   }
 
   @Test

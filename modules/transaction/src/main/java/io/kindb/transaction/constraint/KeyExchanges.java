@@ -1,18 +1,14 @@
 package io.kindb.transaction.constraint;
 
-import static java.util.Objects.requireNonNull;
-
-import io.kindb.catalog.Column;
-import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
-import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.SqlException;
 import io.kindb.catalog.StrongComponents;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
 import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.Promise;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.StatementChange;
 import java.util.ArrayList;
@@ -22,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -37,22 +32,16 @@ import org.jspecify.annotations.Nullable;
  * earlier or the later ones, so both apply.
  */
 public final class KeyExchanges {
-  private static final int MAX_ATTEMPT_COUNT = 16;
-
   private record Update(StatementChange change, List<byte[]> takenKeys) {}
 
   /** The update at {@code updateIndex} gives up a key of {@code index}, or else its primary key. */
-  private record Release(int updateIndex, @Nullable IndexSchema index, byte[] oldKey) {}
-
-  /** The columns to try for a temporary key. The first attempt is NULL, and the others random. */
-  private record Candidates(List<Column> columns, int attemptCount) {}
+  private record Release(int updateIndex, @Nullable IndexSchema index) {}
 
   private final WriteScope scope;
   private final IntFunction<TableSchema> tableLookup;
   private final Function<StatementChange, TableSchema> statementTableLookup;
   private final List<Update> updates = new ArrayList<>(0);
   private final Map<byte[], Release> releasesByKey = KeyMap.createLookupMap();
-  private final Set<byte[]> temporaryKeys = KeyMap.createLookupSet();
   private final Map<Integer, Integer> eventPositionsByPosition = new HashMap<>(0);
   private boolean hasLaterDefinition;
 
@@ -91,18 +80,21 @@ public final class KeyExchanges {
   }
 
   /**
-   * Returns the temporary rows, by the position of their first change. Throws SQLSTATE 0A000 if a
-   * table allows no temporary key.
+   * Yields the temporary rows, by the position of their first change, and gives {@code request} the
+   * conditions that keep them valid. Fails with SQLSTATE 0A000 if a table allows no temporary key.
+   *
+   * @param changes all that were added
    */
-  public Map<Integer, RowWrite.Put> planTemporaryRows() {
+  public Promise<Map<Integer, RowWrite.Put>> planTemporaryRows(
+      List<StatementChange> changes, CommitRequest request) {
     if (updates.size() < 2) {
-      return Map.of();
+      return Promise.of(Map.of());
     }
     int[][] dependencies = new int[updates.size()][];
     Arrays.setAll(
         dependencies,
         index -> listAwaitedReleases(index).stream().mapToInt(Release::updateIndex).toArray());
-    var putsByPosition = new HashMap<Integer, RowWrite.Put>();
+    var temporaryRows = new TemporaryRows(scope, request);
     for (int[] component : StrongComponents.sortComponents(dependencies)) {
       if (hasLaterDefinition) {
         assignEventPositions(component);
@@ -113,14 +105,14 @@ public final class KeyExchanges {
         for (Release release : listAwaitedReleases(index)) {
           if (earlierIndexes.contains(release.updateIndex)) {
             StatementChange change = updates.get(release.updateIndex).change;
-            putsByPosition.compute(
-                change.first().position(), (_, earlier) -> releaseKey(change, earlier, release));
+            temporaryRows.addRelease(
+                change, getTable(change), statementTableLookup.apply(change), release.index);
           }
         }
         earlierIndexes.add(index);
       }
     }
-    return putsByPosition;
+    return temporaryRows.selectRows(changes);
   }
 
   /**
@@ -155,7 +147,7 @@ public final class KeyExchanges {
         .toList();
   }
 
-  private static boolean hasIndex(Table table, IndexSchema index) {
+  static boolean hasIndex(Table table, IndexSchema index) {
     return table.indexes().stream().anyMatch(other -> other.id() == index.getIndex().id());
   }
 
@@ -170,7 +162,7 @@ public final class KeyExchanges {
     if (oldKey != null) {
       releasesByKey.put(
           RowEvent.qualifyKey(update.change.step(), oldKey),
-          new Release(updates.size(), index, oldKey));
+          new Release(updates.size(), index));
     }
     if (newKey != null) {
       update.takenKeys.add(newKey);
@@ -185,136 +177,7 @@ public final class KeyExchanges {
         .toList();
   }
 
-  /**
-   * Returns the old row of {@code change}, or {@code earlier}, with another value in a key. Returns
-   * {@code earlier} if there is no such value and the key's index is newer than the statement.
-   */
-  private RowWrite.@Nullable Put releaseKey(
-      StatementChange change, RowWrite.@Nullable Put earlier, Release release) {
-    TableSchema table = getTable(change);
-    IndexSchema index = release.index;
-    @Nullable Object[] oldValues = requireNonNull(change.getOldRow()).values();
-    @Nullable Object[] newValues = requireNonNull(change.getNewRow()).values();
-    var plainColumns = new ArrayList<Column>();
-    var foreignKeyColumns = new ArrayList<Column>();
-    var unchangedColumns = new ArrayList<Column>();
-    for (int id :
-        index == null ? table.getTable().primaryKeyColumnIds() : index.getIndex().columnIds()) {
-      Column column = table.getTable().columns().get(id);
-      if (!column.isTransferred()) {
-        continue;
-      }
-      if (!Objects.deepEquals(oldValues[id], newValues[id])) {
-        (isForeignKeyColumn(table, column) ? foreignKeyColumns : plainColumns).add(column);
-      } else if (!isForeignKeyColumn(table, column) && !belongsToOtherKey(table, index, id)) {
-        unchangedColumns.add(column);
-      }
-    }
-    // A consumer's own cascade could move the row, which would then keep its temporary value.
-    if (foreignKeyColumns.isEmpty()
-        || foreignKeyColumns.stream().anyMatch(column -> hasUpdateCascade(table, column))) {
-      unchangedColumns.clear();
-    }
-    // A random value would violate a foreign key, so it comes last.
-    for (Candidates candidates :
-        List.of(
-            new Candidates(plainColumns, 1),
-            new Candidates(foreignKeyColumns, 1),
-            new Candidates(plainColumns, MAX_ATTEMPT_COUNT),
-            new Candidates(unchangedColumns, MAX_ATTEMPT_COUNT),
-            new Candidates(foreignKeyColumns, MAX_ATTEMPT_COUNT))) {
-      RowWrite.Put put = findTemporaryRow(change, earlier, release, candidates);
-      if (put != null) {
-        return put;
-      }
-    }
-    if (index != null && !hasIndex(statementTableLookup.apply(change).getTable(), index)) {
-      return earlier;
-    }
-    throw SqlException.createUnsupported(
-            "exchanging these keys in one statement in the published table \"%s\""
-                .formatted(table.getTable().name()))
-        .withField(
-            SqlException.Field.HINT,
-            "Give one row a temporary key first, or make the constraint DEFERRABLE.");
-  }
-
-  private RowWrite.@Nullable Put findTemporaryRow(
-      StatementChange change,
-      RowWrite.@Nullable Put earlier,
-      Release release,
-      Candidates candidates) {
-    Row row = earlier == null ? requireNonNull(change.getOldRow()) : earlier.row();
-    for (int attempt = 0; attempt < candidates.attemptCount; attempt++) {
-      for (Column column : candidates.columns) {
-        @Nullable Object[] values = row.values().clone();
-        values[column.id()] =
-            attempt == 0 ? null : TemporaryValues.generateValue(column.type(), scope.random());
-        RowWrite.Put put = tryCreatePut(change, values, column);
-        byte[] key = put == null ? null : findKey(release.index, put.row());
-        // Under NULLS NOT DISTINCT, another row may have the key with a NULL.
-        if (put != null
-            && (key == null || (values[column.id()] != null && isUnusedKey(key, release)))) {
-          return put;
-        }
-      }
-    }
-    return null;
-  }
-
-  private boolean isUnusedKey(byte[] key, Release release) {
-    return !Arrays.equals(key, release.oldKey) && temporaryKeys.add(key);
-  }
-
-  private RowWrite.@Nullable Put tryCreatePut(
-      StatementChange change, @Nullable Object[] values, Column column) {
-    TableSchema table = getTable(change);
-    TableSchema statementTable = statementTableLookup.apply(change);
-    try {
-      Object value = values[column.id()];
-      values[column.id()] =
-          value == null ? null : scope.errors().convertValue(column.type(), value);
-      scope.errors().checkActionResult(table.getTable(), values);
-      // The constraints of statementTable may need the value of a column that has been dropped.
-      if (!statementTable.equals(table)
-          && statementTable.getTable().columns().stream()
-              .allMatch(
-                  old -> old.isVisible() == table.getTable().columns().get(old.id()).isVisible())) {
-        scope.errors().checkActionResult(statementTable.getTable(), values);
-      }
-      return RowWrite.createPut(table, change.getOldRow(), values, scope.random());
-    } catch (SqlException _) {
-      return null;
-    }
-  }
-
-  /** Returns whether a key other than {@code index}, or else the primary key, has the column. */
-  private static boolean belongsToOtherKey(
-      TableSchema table, @Nullable IndexSchema index, int columnId) {
-    return (index != null && table.getTable().primaryKeyColumnIds().contains(columnId))
-        || table.getIndexes().stream()
-            .anyMatch(
-                other ->
-                    other.isUnique()
-                        && !other.equals(index)
-                        && other.getIndex().columnIds().contains(columnId));
-  }
-
-  private static boolean hasUpdateCascade(TableSchema table, Column column) {
-    return table.getParentEdges().stream()
-        .map(Edge::getForeignKey)
-        .anyMatch(
-            key ->
-                key.onUpdate() == ReferentialAction.CASCADE
-                    && key.childColumnIds().contains(column.id()));
-  }
-
-  private static boolean isForeignKeyColumn(TableSchema table, Column column) {
-    return table.getParentEdges().stream()
-        .anyMatch(edge -> edge.getForeignKey().childColumnIds().contains(column.id()));
-  }
-
-  private static byte @Nullable [] findKey(@Nullable IndexSchema index, Row row) {
+  static byte @Nullable [] findKey(@Nullable IndexSchema index, Row row) {
     return index == null ? row.key() : Edges.findEnforcedKey(index, row);
   }
 

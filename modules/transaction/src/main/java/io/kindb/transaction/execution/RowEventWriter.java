@@ -91,9 +91,10 @@ final class RowEventWriter {
     return scope
         .buffer()
         .runPass(changes, exchanges::addChange)
+        .then(_ -> exchanges.planTemporaryRows(changes, request))
         .then(
-            _ -> {
-              temporaryRowsByPosition = exchanges.planTemporaryRows();
+            rows -> {
+              temporaryRowsByPosition = rows;
               return scope.buffer().runPass(changes, this::addChange);
             });
   }
