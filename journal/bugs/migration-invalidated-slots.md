@@ -10,7 +10,7 @@ Each command of a block repeats the block's whole rollback, so the metadata log 
 
 ## Fix
 
-A slot needs only catalog versions. The log now reduces its oldest commands to those, as deltas, and keeps the hold. The deltas have a limit of 32 MiB, since they are in memory and in each checkpoint, and the probe of idle slots also asks the metadata group.
+A slot needs only catalog versions. The log now reduces its oldest commands to those, as deltas, and keeps the hold. The deltas [at first](catalog-changes-invalidated-a-slot-on-an-empty-disk.md) had a limit of 32 MiB. The probe of idle slots also asks the metadata group.
 
 ## Test
 

@@ -140,6 +140,43 @@ class ReplicationSlotTest extends SlotTestBase {
   }
 
   @Test
+  void idleSlotOutlastsCatalogChangesThatExceedTheMemory() {
+    List<String> expected = changeLargeDefinition(/* changeCount= */ 600);
+    IntStream.range(0, cluster.getNodeCount()).forEach(cluster::killNode);
+    IntStream.range(0, cluster.getNodeCount()).forEach(cluster::startNode);
+    cluster.waitUntilReady();
+
+    assertThat(readChanges(1, openSlot(1))).isEqualTo(expected);
+  }
+
+  @Test
+  void catalogChangesInvalidateASlotAboveAnEighthOfTheFreeSpace() {
+    changeLargeDefinition(/* changeCount= */ 400);
+    assertThat(readStatusAfterCleanup()).isEqualTo("reserved");
+    setFreeBytes(150 << 20);
+    changeLargeDefinition(/* changeCount= */ 20);
+
+    assertThat(readStatusAfterCleanup()).isEqualTo("lost");
+  }
+
+  /** Each change has 100 kB. Returns the inserts, which have the table's name at their time. */
+  private List<String> changeLargeDefinition(int changeCount) {
+    connection.query("ALTER TABLE items ALTER body SET DEFAULT '%s'".formatted("x".repeat(100_000)));
+    var inserts = new ArrayList<String>();
+    String name = "items";
+    for (int count = 1; count <= changeCount; count++) {
+      String newName = count == changeCount ? "items" : "items_" + count;
+      connection.query("ALTER TABLE %s RENAME TO %s".formatted(name, newName));
+      name = newName;
+      if (count % 25 == 0) {
+        connection.query("INSERT INTO %s VALUES (%d, NULL)".formatted(name, count));
+        inserts.add("INSERT %s %d".formatted(name, count));
+      }
+    }
+    return inserts;
+  }
+
+  @Test
   void previousOwnerCannotConfirmWhatItsSuccessorHasNotRead() {
     connection.query("INSERT INTO items VALUES (1)");
     SlotReader previous = openSlot(1);

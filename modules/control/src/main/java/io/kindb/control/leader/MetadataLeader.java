@@ -1,6 +1,5 @@
 package io.kindb.control.leader;
 
-import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
@@ -144,7 +143,7 @@ public final class MetadataLeader {
           leadership
               .propose(new MetadataCommand.UpdateLogHold(update))
               .map(_ -> new MetadataResponse.Done());
-      case MetadataRequest.GetCatalog get -> leadership.confirm().map(_ -> findCatalog(get));
+      case MetadataRequest.GetCatalog get -> leadership.confirm().then(_ -> readCatalog(get));
       case MetadataRequest.GetEncryptionKey _ -> getEncryptionKey();
       case MetadataRequest.CountPendingMoves _ ->
           Promise.of(
@@ -167,11 +166,15 @@ public final class MetadataLeader {
         .then(_ -> getEncryptionKey());
   }
 
-  private MetadataResponse findCatalog(MetadataRequest.GetCatalog request) {
-    Catalog catalog = leadership.getLog().findCatalog(request.holderId(), request.version());
-    return catalog == null
-        ? new MetadataResponse.Rejected()
-        : new MetadataResponse.LoggedCatalog(catalog);
+  private Promise<MetadataResponse> readCatalog(MetadataRequest.GetCatalog request) {
+    return leadership
+        .getLog()
+        .readCatalog(request.holderId(), request.version())
+        .map(
+            catalog ->
+                catalog
+                    .<MetadataResponse>map(MetadataResponse.LoggedCatalog::new)
+                    .orElseGet(MetadataResponse.Rejected::new));
   }
 
   private Promise<MetadataResponse> acquireDdlLock(MetadataRequest.AcquireDdlLock request) {

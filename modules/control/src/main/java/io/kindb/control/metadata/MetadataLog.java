@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Since;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +33,7 @@ public final class MetadataLog {
   /** Above this size of its commands, the log drops the oldest. */
   private static final long MAX_SIZE_BYTES = 16 << 20;
 
-  /** Above this size of its history, the log releases its oldest hold. */
-  private static final long MAX_HISTORY_BYTES = 32 << 20;
-
+  private final CatalogSegments segments;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final SortedMap<Long, Long> timestampsByHolderId = new TreeMap<>();
   private @Nullable MetadataState baseState;
@@ -42,10 +43,11 @@ public final class MetadataLog {
 
   private long sizeBytes;
 
-  MetadataLog(@Nullable Image image) {
+  MetadataLog(CatalogSegments segments, @Nullable Image image) {
+    this.segments = segments;
     if (image != null) {
       baseState = image.baseState;
-      history = image.history == null ? null : new CatalogHistory(image.history, image.baseState);
+      history = image.history == null ? null : new CatalogHistory(segments, image.history, image.baseState);
       image.entries.forEach(this::addEntry);
       timestampsByHolderId.putAll(image.timestampsByHolderId);
     }
@@ -93,17 +95,30 @@ public final class MetadataLog {
   }
 
   /**
-   * Returns the catalog that describes the held changes of {@code version}, or null without a hold.
+   * Yields the catalog that describes the held changes of {@code version}, or nothing without a hold.
    * Only a cascade outlives the successor of its version, and has the same steps under it (I14).
    */
-  public @Nullable Catalog findCatalog(long holderId, long version) {
+  public Promise<Optional<Catalog>> readCatalog(long holderId, long version) {
     if (!timestampsByHolderId.containsKey(holderId)) {
-      return null;
+      return Promise.of(Optional.empty());
     }
-    Catalog earlier = history == null ? null : history.findCatalog(version);
-    if (earlier != null) {
-      return earlier;
-    }
+    Promise<Catalog> earlier = history == null ? null : history.readCatalog(version);
+    return earlier != null
+        ? earlier.map(Optional::of)
+        : Promise.of(Optional.ofNullable(replayCatalog(version)));
+  }
+
+  /** Returns the disk space of the history. */
+  long sumStoredBytes() {
+    return history == null ? 0 : history.sumStoredBytes();
+  }
+
+  /** Requires a hold. */
+  long findOldestHolderId() {
+    return Collections.min(timestampsByHolderId.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  private @Nullable Catalog replayCatalog(long version) {
     MetadataState state = requireNonNull(baseState);
     for (Iterator<Entry> later = entries.iterator(); state.getCatalogVersion() < version; ) {
       if (!later.hasNext()) {
@@ -145,13 +160,12 @@ public final class MetadataLog {
     while (sizeBytes > MAX_SIZE_BYTES
         && ClusterFeature.CATALOG_HISTORY.isActiveIn(state.image().topology().clusterVersion())) {
       if (history == null) {
-        history = new CatalogHistory(requireNonNull(baseState));
+        history = new CatalogHistory(segments, requireNonNull(baseState));
       }
       long timestamp = entries.getFirst().timestamp;
       history.addState(timestamp, removeFirstEntry());
     }
-    while (sizeBytes > MAX_SIZE_BYTES
-        || (history != null && history.getSizeBytes() > MAX_HISTORY_BYTES)) {
+    while (sizeBytes > MAX_SIZE_BYTES) {
       timestampsByHolderId.values().remove(Collections.min(timestampsByHolderId.values()));
       trimEntries();
     }
@@ -170,7 +184,7 @@ public final class MetadataLog {
   private void trimEntries() {
     if (timestampsByHolderId.isEmpty()) {
       baseState = null;
-      history = null;
+      deleteHistory();
       entries.clear();
       sizeBytes = 0;
       return;
@@ -180,9 +194,16 @@ public final class MetadataLog {
       history.trimRevisions(trimmedTimestamp);
       return;
     }
-    history = null;
+    deleteHistory();
     while (!entries.isEmpty() && entries.getFirst().timestamp <= trimmedTimestamp) {
       removeFirstEntry();
+    }
+  }
+
+  private void deleteHistory() {
+    if (history != null) {
+      history.deleteSegments();
+      history = null;
     }
   }
 

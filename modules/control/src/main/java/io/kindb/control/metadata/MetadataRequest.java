@@ -158,7 +158,7 @@ public sealed interface MetadataRequest {
   record UpdateLogHold(LogHoldUpdate update) implements MetadataRequest {}
 
   /**
-   * Yields {@code LoggedCatalog} as {@link MetadataLog#findCatalog} finds it, or {@code Rejected}.
+   * Yields {@code LoggedCatalog} as {@link MetadataLog#readCatalog} finds it, or {@code Rejected}.
    */
   @Tag(41)
   @Since(5)

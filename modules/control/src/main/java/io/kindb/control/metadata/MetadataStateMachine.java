@@ -12,6 +12,7 @@ import io.kindb.replication.StateMachine;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Disk;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica of the metadata group. Its whole state is in memory. It passes each revision to the
+ * A replica of the metadata group. Its state is in memory, except {@link CatalogSegments}. It passes each revision to the
  * node's image store, and hands a {@link MetadataLeadership} to a listener whenever it starts to
  * lead.
  */
@@ -32,6 +33,9 @@ public final class MetadataStateMachine implements StateMachine {
   private static final Codec<MetadataCommand> COMMAND_CODEC =
       RecordCodec.create(MetadataCommand.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.create(Checkpoint.class);
+
+  /** As a partition's log, the catalog history may use this fraction of the free space. */
+  private static final int FREE_SPACE_DIVISOR = 8;
 
   record Checkpoint(
       @Nullable MetadataState state,
@@ -41,6 +45,7 @@ public final class MetadataStateMachine implements StateMachine {
   private final Replica replica;
   private final ClusterVersion clusterVersion;
   private final HybridClock clock;
+  private final Disk disk;
   private final MetadataLog log;
   private final ImageStore imageStore;
   private final Consumer<MetadataLeadership> leadershipListener;
@@ -57,11 +62,12 @@ public final class MetadataStateMachine implements StateMachine {
     this.replica = replica;
     clusterVersion = runtime.getClusterVersion();
     clock = runtime.getClock();
+    disk = runtime.getDisk();
     this.imageStore = imageStore;
     this.leadershipListener = leadershipListener;
     Checkpoint checkpoint = decodeCheckpoint(clusterVersion, serializedState);
     state = checkpoint.state;
-    log = new MetadataLog(checkpoint.log);
+    log = new MetadataLog(new CatalogSegments(replica.getStorage(), clusterVersion), checkpoint.log);
     unloggedState = Objects.requireNonNullElse(checkpoint.unloggedState, UnloggedState.EMPTY);
     if (state != null) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
@@ -126,7 +132,11 @@ public final class MetadataStateMachine implements StateMachine {
       if (changed != null) {
         unloggedState = changed;
       } else {
+        long storedBytes = log.sumStoredBytes();
         log.applyCommand(stamped, entry.length, state);
+        if (leadership != null && log.sumStoredBytes() > storedBytes) {
+          limitHistory(leadership);
+        }
       }
     }
     ImageDelta delta = transition.delta();
@@ -185,6 +195,22 @@ public final class MetadataStateMachine implements StateMachine {
             leadershipListener.accept(newLeadership);
           }
         });
+  }
+
+  /** If the history exceeds its share of the disk, its oldest reader gets an error (L4). */
+  private void limitHistory(MetadataLeadership current) {
+    current.superviseDuty(
+        replica
+            .getEventLoop()
+            .executeBlocking(disk::getFreeBytes)
+            .then(
+                freeBytes ->
+                    log.sumStoredBytes() <= Math.max(0, freeBytes) / FREE_SPACE_DIVISOR
+                        ? Promise.done()
+                        : current.propose(
+                            new MetadataCommand.UpdateLogHold(
+                                new LogHoldUpdate(
+                                    log.findOldestHolderId(), LogHoldUpdate.Action.RELEASE, 0)))));
   }
 
   private MetadataState getState() {
