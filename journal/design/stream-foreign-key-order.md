@@ -33,3 +33,25 @@ Four nodes, the subscriber, the generator and a simulator shared two CPUs, so th
 An UPDATE is never delayed: that would have to delay every later write of its row, and every reference to its new key. So at first one case was a stated exception, which I tried on a PostgreSQL 15 subscriber with enabled foreign-key triggers.
 A delete and then the key's update worked, also with 52,000 descendants, since a later statement expands a block's cascades. The update under a deferred key, and then the delete, stopped the subscriber with 23503.
 A commit now expands its cascades if a deferred check needs them, so the stream has no such transaction. `ReplicationTest` runs both orders on that subscriber.
+
+## Large cascades, DDL and new slots
+
+The first version sent a row before its children at two fixed limits, and at any DDL or slot creation during a wait. The rejected options were reasoned about, and not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| More than 48 MiB of delayed rows | They are released as before, into a joined transaction | An error: it would permanently stop the subscribers that check no key. A delayer on disk: each write would need a lookup there. Deleting table by table: wrong for a table that references itself |
+| A joined transaction above 32 MiB | A temporary file, and a sort of key hashes for only the changes that depend on a released row | A limit that follows the node's memory: a reader that resumes inside the transaction could not tell what its predecessor had sent |
+| The order of the clients' changes | Kept: after one of them needs sorting, all later ones are sorted too | Letting independent ones go first, which needs less memory but reorders an outbox |
+| A new column, an index, a TRUNCATE | They stay inside the joined transaction | |
+| A rename or a new key above a running cascade | The DDL waits, as it would for PostgreSQL's deleting transaction | Both names in one transaction: no subscriber has both |
+| A new slot | Its creation waits for the running cascades | Sending the cascade's rest ahead of the snapshot: a subscriber that copies a table there would skip those deletes |
+
+My first version of both waits ended with the cascade's last step. The rows then still came in the wrong order, because the stream releases them only when their tombstones are removed, 200 ms later.
+
+**What is not solved.** A table that is unrelated to the cascade can be written under two names within one wait. That needs two commits at the cascade's end, and a restart between them is the normal case, since the subscriber stops at the new name.
+I designed that split twice. With the first commit at the rename's LSN, its changes have LSNs above their commit, and Debezium would resume too late. With both at the end, the second part depends on the consumer's publications, which an operator may change just then. Both could lose changes, which is worse than the order.
+Making every such DDL wait for all cascades would delay migrations of unrelated tables, and would still miss the cascades that begin meanwhile.
+
+The first version with a temporary file failed on a node of 512 MB: the 48 MiB of delayed rows and the sort together took the whole memory budget, and the next page of the log was refused.
+A cascade that has exceeded the limit now delays only its tombstones, and a page within the merger's own target is never refused.

@@ -26,7 +26,13 @@ public final class CascadeReach {
 
   /** Compares the catalog of {@code previous} with {@code next}. */
   public CascadeReach(Schema previous, Catalog next) {
+    this(previous, next, Set.of());
+  }
+
+  /** Also takes the tables of {@code extraTableIds} for changed. */
+  public CascadeReach(Schema previous, Catalog next, Set<Integer> extraTableIds) {
     Set<Integer> changedTableIds = findChangedTableIds(previous, next);
+    changedTableIds.addAll(extraTableIds);
     var queue = new ArrayDeque<Edge>();
     for (TableSchema table : previous.getTables()) {
       table.getParentEdges().forEach(edge -> unaffectedKeyIds.add(edge.getForeignKey().id()));

@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.Since;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,5 +23,29 @@ public record StreamProperties(
     public static TableName of(Table table) {
       return new TableName(table.namespace().schemaName(), table.name());
     }
+  }
+
+  /** Returns whether a consumer finds a row by the same names and values in both definitions. */
+  public static boolean hasSameIdentity(Table first, Table second) {
+    return describeDelete(first).equals(describeDelete(second));
+  }
+
+  /** Returns what identifies a row to the consumer. */
+  private static List<Object> describeDelete(Table table) {
+    boolean hasFullIdentity = table.streamProperties().hasFullIdentity();
+    return List.of(
+        table.namespace(),
+        table.name(),
+        table.isVisible(),
+        hasFullIdentity,
+        table.columns().stream()
+            .filter(Column::isTransferred)
+            .filter(
+                column ->
+                    hasFullIdentity
+                        || table.primaryKeyName().isEmpty()
+                        || table.primaryKeyColumnIds().contains(column.id()))
+            .map(column -> List.of(column.name(), column.type()))
+            .toList());
   }
 }

@@ -11,21 +11,36 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.sql.spill.SpillDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /** A cluster with the slot and the publication {@code feed}, which a subclass creates. */
 abstract class SlotTestBase {
-  final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 32);
-  final Simulation simulation = cluster.getSimulation();
-  final SimulatedConnection connection = cluster.connect(0);
+  final SimulatedCluster cluster;
+  final Simulation simulation;
+  final SimulatedConnection connection;
+
+  SlotTestBase() {
+    this(SimulatedCluster.start(1, 3, 32));
+  }
+
+  SlotTestBase(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    simulation = cluster.getSimulation();
+    connection = cluster.connect(0);
+  }
 
   void createSlot() {
     connection.query("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
   }
 
   SlotReader openSlot(int nodeIndex) {
+    return openSlot(nodeIndex, /* startLsn= */ 0);
+  }
+
+  SlotReader openSlot(int nodeIndex, long startLsn) {
     return runOnNode(
         nodeIndex,
         slots ->
@@ -34,7 +49,7 @@ abstract class SlotTestBase {
                 DatabaseEntry.DEFAULT.id(),
                 new ReplicationSlot.Owner(0, nodeIndex),
                 List.of("feed"),
-                0));
+startLsn, cluster.getMachine(nodeIndex).getProcess().getDisk(), SpillDirectory.NAME));
   }
 
   List<String> readChanges(int nodeIndex, SlotReader reader) {

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order in which a slot keeps its consumer's foreign keys valid (L6). */
 class StreamOrderTest extends SlotTestBase {
@@ -152,9 +154,8 @@ class StreamOrderTest extends SlotTestBase {
   void delayedDeletePrecedesTheRenameOfItsTable() {
     deleteWithStalledCascade("DELETE FROM projects");
     connection.query("DELETE FROM users");
-    connection.query("ALTER TABLE users RENAME TO members");
+    executeAfterCascade("ALTER TABLE users RENAME TO members");
     connection.query("INSERT INTO members VALUES (5, 'b')");
-    finishCascade();
 
     assertThat(readChanges(1, openSlot(1)))
         .containsSubsequence("DELETE projects 1", "DELETE users 1", "INSERT members 5");
@@ -297,24 +298,129 @@ class StreamOrderTest extends SlotTestBase {
   void transactionsAreNotJoinedAcrossTheSnapshotOfANewSlot() {
     deleteWithStalledCascade("DELETE FROM projects");
     connection.query("UPDATE users SET id = 5");
-    connection.query("SELECT pg_create_logical_replication_slot('copy', 'pgoutput')");
+    executeAfterCascade("SELECT pg_create_logical_replication_slot('copy', 'pgoutput')");
     connection.query("INSERT INTO users VALUES (6, 'b')");
-    finishCascade();
 
-    assertThat(readTransactions(1, openSlot(1))).contains(List.of("INSERT users 6"));
+    assertThat(readTransactions(1, openSlot(1)))
+        .containsExactly(
+            List.of("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "UPDATE users 5"),
+            List.of("INSERT users 6"));
   }
 
   @Test
-  @ExpectedFailure("a schema change ends the wait for the cascade of a row whose key is reused")
   void childrenPrecedeAReusedKeyAcrossASchemaChange() {
     deleteWithStalledCascade("DELETE FROM projects");
     connection.query("UPDATE users SET id = 5");
-    connection.query("ALTER TABLE users RENAME TO members");
+    executeAfterCascade("ALTER TABLE users RENAME TO members");
     connection.query("INSERT INTO members VALUES (6, 'b')");
+
+    assertThat(readTransactions(1, openSlot(1)))
+        .containsExactly(
+            List.of("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "UPDATE users 5"),
+            List.of("INSERT members 6"));
+  }
+
+  @Test
+  void childrenPrecedeTheRenameOfTheirRoot() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    executeAfterCascade("BEGIN; ALTER TABLE projects RENAME TO boards; COMMIT");
+    connection.query("INSERT INTO boards VALUES (6)");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly(
+            "DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "INSERT boards 6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ALTER TABLE users ADD name text", "CREATE INDEX ON users (id)", "TRUNCATE notes"})
+  void childrenPrecedeAReusedKeyAcrossDdlThatDoesNotWait(String ddl) {
+    connection.query("CREATE TABLE notes (id int PRIMARY KEY)");
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5");
+    connection.query(ddl);
+    connection.query("INSERT INTO users VALUES (6, 'b'); INSERT INTO notes VALUES (7)");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly(
+            "DELETE comments 3",
+            "DELETE tasks 2",
+            "DELETE projects 1",
+            "UPDATE users 5",
+            "INSERT users 6",
+            "INSERT notes 7");
+  }
+
+  @Test
+  @ExpectedFailure("one transaction cannot have both names of a table")
+  void childrenPrecedeAReusedKeyAcrossTheRenameOfAnUnrelatedTable() {
+    connection.query("CREATE TABLE notes (id int PRIMARY KEY)");
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5; INSERT INTO notes VALUES (6)");
+    connection.query("ALTER TABLE notes RENAME TO memos");
+    connection.query("INSERT INTO memos VALUES (7)");
     finishCascade();
 
     assertThat(readChanges(1, openSlot(1)))
         .containsSubsequence("DELETE tasks 2", "DELETE projects 1");
+  }
+
+  @Test
+  void restartFromAnyChangeOfAJoinedTransactionSendsAllOfIt() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5");
+    connection.query("INSERT INTO users VALUES (6, 'b')");
+    finishCascade();
+    DecodedTransaction joined = readDecodedTransactions(1, openSlot(1)).getFirst();
+
+    assertThat(joined.changes()).hasSize(5);
+    for (DecodedTransaction.Change change : joined.changes()) {
+      assertThat(readChanges(1, openSlot(1, change.lsn()))).hasSize(5);
+    }
+    assertThat(readChanges(1, openSlot(1, joined.source().getEndLsn()))).isEmpty();
+  }
+
+  @Test
+  void childrenPrecedeAReusedKeyIfTheyExceedTheMemory() {
+    connection.query("ALTER TABLE comments ADD body text");
+    insertWideRows("comments", 2);
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .hasSize(444)
+        .endsWith("DELETE tasks 2", "DELETE projects 1", "UPDATE users 5");
+    simulation.runFor(1_000);
+    assertThat(cluster.getMachine(1).getProcess().getDisk().listFiles("spill")).isEmpty();
+  }
+
+  /** The cascade reaches the comments only after a chain, and so after all labels. */
+  @Test
+  void rowsUnderANoActionKeyFollowTheirChildrenIfTheyExceedTheMemory() {
+    cluster.killNode(1);
+    cluster.getMachine(1).setMemoryBudgetBytes(256 << 20);
+    cluster.startNode(1);
+    cluster.waitUntilReady();
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE, body text);
+        ALTER TABLE tasks ADD parent_id int REFERENCES tasks ON DELETE CASCADE;
+        ALTER TABLE comments ADD label_id int REFERENCES labels""");
+    insertWideRows("labels", 1);
+    connection.query("INSERT INTO tasks SELECT i, NULL, i - 1 FROM generate_series(3, 900) i");
+    for (int id = 10; id < 230; id++) {
+      connection.query("INSERT INTO comments VALUES (%d, 900, %d)".formatted(id, id));
+    }
+    connection.query("DELETE FROM projects");
+    finishCascade();
+
+    List<String> changes = readChanges(1, openSlot(1));
+    for (int id = 10; id < 230; id++) {
+      assertThat(changes).containsSubsequence("DELETE comments " + id, "DELETE labels " + id);
+    }
+    assertThat(changes).doesNotHaveDuplicates().endsWith("DELETE projects 1");
   }
 
   @Test
@@ -419,6 +525,20 @@ class StreamOrderTest extends SlotTestBase {
                 : 0);
     connection.query("SET cascade_wait = 0");
     connection.query(delete);
+  }
+
+  /** Inserts 55 MB. */
+  private void insertWideRows(String tableName, int parentId) {
+    for (int id = 10; id < 230; id++) {
+      connection.query(
+          "INSERT INTO %s VALUES (%d, %d, repeat('x', 250000))".formatted(tableName, id, parentId));
+    }
+  }
+
+  /** Ends the stall two seconds after {@code sql} has started. */
+  private void executeAfterCascade(String sql) {
+    simulation.schedule(2_000, () -> simulation.setCallDelay(_ -> 0));
+    connection.query(sql);
   }
 
   private void finishCascade() {

@@ -2,15 +2,24 @@ package io.kindb.control.job;
 
 import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.StreamProperties;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.runtime.Promise;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Makes one statement wait for the running cascades that can reach its tables before its versions
@@ -34,8 +43,13 @@ final class CascadeBarrier {
    * cannot starve the statement.
    */
   Promise<Boolean> awaitCascadeBarrier(JobHeader header, Catalog base, List<RolloutStep> steps) {
-    List<Integer> foreignKeyIds = steps.isEmpty() ? List.of() : listAffectedKeyIds(base, steps);
-    if (foreignKeyIds.isEmpty() || waitCount == jobs.maxCascadeWaitCount()) {
+    if (steps.isEmpty() || waitCount == jobs.maxCascadeWaitCount()) {
+      return Promise.of(true);
+    }
+    var schema = new Schema(base, 1);
+    Catalog target = computeTarget(base, steps);
+    List<Integer> foreignKeyIds = listAffectedKeyIds(schema, target);
+    if (foreignKeyIds.isEmpty()) {
       return Promise.of(true);
     }
     var request =
@@ -54,7 +68,12 @@ final class CascadeBarrier {
                               ? Promise.failed(JobQueue.createCancellationError())
                               : isPending(request))
                   .map(_ -> false);
-            });
+            })
+        .then(
+            isClear ->
+                findDelayingTableIds(schema, target).isEmpty()
+                    ? Promise.of(isClear)
+                    : EndedCascades.awaitRemoval(jobs.gateway()).map(_ -> isClear));
   }
 
   private Promise<Boolean> isPending(MetadataRequest.AwaitCascades request) {
@@ -66,11 +85,45 @@ final class CascadeBarrier {
    * change.
    */
   static List<Integer> listAffectedKeyIds(Catalog base, List<RolloutStep> steps) {
+    return listAffectedKeyIds(new Schema(base, 1), computeTarget(base, steps));
+  }
+
+  private static List<Integer> listAffectedKeyIds(Schema base, Catalog target) {
+    var reach = new CascadeReach(base, target, findDelayingTableIds(base, target));
+    return base.getCatalog().foreignKeys().stream().map(ForeignKey::id).filter(reach::isAffected).toList();
+  }
+
+  private static Catalog computeTarget(Catalog base, List<RolloutStep> steps) {
     Catalog target = base;
     for (RolloutStep step : steps) {
       target = step.delta().applyTo(target);
     }
-    var reach = new CascadeReach(new Schema(base, 1), target);
-    return base.foreignKeys().stream().map(ForeignKey::id).filter(reach::isAffected).toList();
+    return target;
+  }
+
+  /**
+   * Returns the descendants of the published tables that lose their name, key or rows. A stream
+   * must send the deletes of those before that change, and after their children (L6).
+   */
+  private static Set<Integer> findDelayingTableIds(Schema base, Catalog target) {
+    Map<Integer, Table> targetsById =
+        target.tables().stream().collect(Collectors.toMap(Table::id, table -> table));
+    var remaining = new ArrayDeque<TableSchema>();
+    for (TableSchema table : base.getTables()) {
+      Table changed = targetsById.get(table.getId());
+      if (base.isPublished(table)
+          && (changed == null || !StreamProperties.hasSameIdentity(table.getTable(), changed))) {
+        remaining.add(table);
+      }
+    }
+    var tableIds = new HashSet<Integer>();
+    while (!remaining.isEmpty()) {
+      for (Edge edge : remaining.remove().getChildEdges()) {
+        if (tableIds.add(edge.getChild().getId())) {
+          remaining.add(edge.getChild());
+        }
+      }
+    }
+    return tableIds;
   }
 }

@@ -90,6 +90,11 @@ final class ChangeDecoder {
     return delayer != null && delayer.mayHaveOrphans();
   }
 
+  /** See {@link DeleteDelayer#takeEarlyReleaseFlag}. */
+  boolean takeEarlyReleaseFlag() {
+    return delayer != null && delayer.takeEarlyReleaseFlag();
+  }
+
   void forgetOrphans() {
     if (delayer != null) {
       delayer.forgetOrphans();
@@ -242,7 +247,7 @@ final class ChangeDecoder {
         .map(
             ordered -> {
               ordered.removeIf(change -> change.lsn() == 0 && !isPublished.test(change));
-              return new DecodedTransaction(transaction, truncatedTables, ordered);
+              return new DecodedTransaction(transaction, truncatedTables, ordered, /* isContinued= */ false);
             });
   }
 

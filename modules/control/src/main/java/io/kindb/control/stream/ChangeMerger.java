@@ -36,6 +36,10 @@ final class ChangeMerger {
   private static final int ROW_OVERHEAD_BYTES = 160;
   private static final int EVENT_OVERHEAD_BYTES = 48;
   private static final int READ_CONCURRENCY = 64;
+
+  /** Applies while a leader of the previous release may return a large entry with any page. */
+  private static final int UNLIMITED_READ_CONCURRENCY = 3;
+
   private static final int MAX_RESULT_COUNT = 512;
   private static final long MIN_POLL_INTERVAL_MILLIS = 100;
 
@@ -132,8 +136,12 @@ final class ChangeMerger {
 
   void checkOpen() {
     if (closed) {
-      throw new SqlException(SqlState.QUERY_CANCELED, "the replication stream has ended");
+      throw createEndedError();
     }
+  }
+
+  static SqlException createEndedError() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the replication stream has ended");
   }
 
   private Promise<Unit> awaitRound() {
@@ -170,7 +178,7 @@ final class ChangeMerger {
         pending.stream().collect(Collectors.partitioningBy(buffer -> buffer.expectsLargeEntry));
     return Parallel.forEach(
             requireNonNull(groups.get(false)),
-            READ_CONCURRENCY,
+            maxEntryBytes > 0 ? READ_CONCURRENCY : UNLIMITED_READ_CONCURRENCY,
             buffer -> readPage(buffer, maxEntryBytes))
         .then(
             _ ->
@@ -227,7 +235,10 @@ final class ChangeMerger {
     if (sizeBytes > targetBytes) {
       discardLaterChanges(buffer);
     }
-    if (!reservation.tryResize(sizeBytes)) {
+    if (sizeBytes <= targetBytes) {
+      // The stream's later stages may hold the free memory until it has advanced.
+      reservation.forceResize(sizeBytes);
+    } else if (!reservation.tryResize(sizeBytes)) {
       throw new SqlException(
               sizeBytes > reservation.getLimitBytes()
                   ? SqlState.PROGRAM_LIMIT_EXCEEDED

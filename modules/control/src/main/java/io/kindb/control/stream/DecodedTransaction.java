@@ -14,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  * What the statements of a transaction have done to the published tables, in an order that keeps
  * their unique keys valid, and its foreign keys as far as one exists. Truncations precede the
  * changes.
+ *
+ * @param isContinued whether this is only a part of a joined transaction, whose next part follows
  */
 public record DecodedTransaction(
-    LoggedTransaction source, List<TableSchema> truncatedTables, List<Change> changes) {
+    LoggedTransaction source,
+    List<TableSchema> truncatedTables,
+    List<Change> changes,
+    boolean isContinued) {
   /**
    * One row, as stored values. {@code oldValue} is null for an insert, and {@code newValue} for a
    * delete.
@@ -60,10 +65,6 @@ public record DecodedTransaction(
 
     public Row decodeNewRow() {
       return table.getRowCodec().decodeRow(key, requireNonNull(newValue));
-    }
-
-    Change withPosition(int newStep, long newLsn) {
-      return new Change(table, oldKey, oldValue, key, newValue, newStep, target, newLsn);
     }
 
     /** Returns a delete and an insert. */

@@ -2,14 +2,16 @@ package io.kindb.control.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Column;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
-import io.kindb.catalog.Table;
+import io.kindb.catalog.StreamProperties;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.KeyMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -33,7 +34,8 @@ import java.util.function.Predicate;
  * that cascade may exempt a reference. A row is delayed exactly while a pinned row leads to it
  * through references of delayed rows.
  *
- * <p>Invariant: the state depends only on the log, and a {@link StreamPosition} has all of it.
+ * <p>Invariant: the state depends only on the log, and a {@link StreamPosition} has all of it
+ * unless a cascade has overflowed.
  */
 final class DeleteDelayer {
   /** The same on every node, so that each sends the same stream. */
@@ -65,9 +67,14 @@ final class DeleteDelayer {
     final Set<Node> tombstoneNodes = new LinkedHashSet<>(2);
   }
 
-  /** The pinned rows that writes have released. They have no effect on the other state. */
+  /** The rows that were released while delayed. They have no effect on the other state. */
   private static final class EarlyReleases {
-    final List<byte[]> ownKeys = new ArrayList<>(0);
+    /** The hashes of their own keys, until the {@code tombstoneKeys} have ended. */
+    final LongSet keyHashes = new LongOpenHashSet(0);
+
+    /** Those keys that delayed rows referenced then. */
+    final List<byte[]> referencedKeys = new ArrayList<>(0);
+
     final Set<TransactionId> cascadeIds = new HashSet<>(0);
 
     /** The tombstones that those cascades had then, until they end. */
@@ -81,20 +88,24 @@ final class DeleteDelayer {
   private final Map<byte[], Set<Node>> childrenByParentKey = KeyMap.createLookupMap();
   private final Map<TransactionId, Cascade> cascadesById = new HashMap<>();
 
+  /** The cascades that ran when the limit was exceeded. They pin only their tombstones. */
+  private final Set<TransactionId> overflowedIds = new HashSet<>(0);
+
   /** The rows that the current transaction may have made releasable. */
   private final ArrayDeque<Node> candidates = new ArrayDeque<>();
 
   private final List<Node> releasedNodes = new ArrayList<>();
   private EarlyReleases earlyReleases = new EarlyReleases();
+  private boolean hasEarlyRelease;
   private long sizeBytes;
 
   boolean isEmpty() {
     return nodes.isEmpty();
   }
 
-  /** Returns the size of {@link #listDeletes}. */
+  /** Returns the size of {@link #listDeletes}, or the maximum if that is not the whole state. */
   long getSizeBytes() {
-    return sizeBytes;
+    return overflowedIds.isEmpty() ? sizeBytes : Long.MAX_VALUE;
   }
 
   long getHeapBytes() {
@@ -143,8 +154,7 @@ final class DeleteDelayer {
           RowKeys.subtractKeys(
               RowKeys.listOwnKeys(table, update.decodeOldRow()),
               RowKeys.listOwnKeys(table, update.decodeNewRow()))) {
-        releaseWithChildren(
-            childrenByParentKey.getOrDefault(key, Set.of()), this::recordEarlyRelease);
+        releaseWithChildren(childrenByParentKey.getOrDefault(key, Set.of()));
       }
     }
   }
@@ -158,8 +168,7 @@ final class DeleteDelayer {
     releaseWithChildren(
         nodes.stream()
             .filter(node -> !keptByTable.computeIfAbsent(node.table, old -> isKept(old, schema)))
-            .toList(),
-        _ -> {});
+            .toList());
     List<Node> oldNodes = List.copyOf(nodes);
     nodes.clear();
     nodesByOwnKey.clear();
@@ -172,27 +181,7 @@ final class DeleteDelayer {
 
   private static boolean isKept(TableSchema oldTable, Schema schema) {
     TableSchema table = schema.findTable(oldTable.getId());
-    return table != null
-        && describeDelete(table.getTable()).equals(describeDelete(oldTable.getTable()));
-  }
-
-  /** Returns what identifies a row to the consumer. */
-  private static List<Object> describeDelete(Table table) {
-    boolean hasFullIdentity = table.streamProperties().hasFullIdentity();
-    return List.of(
-        table.namespace(),
-        table.name(),
-        table.isVisible(),
-        hasFullIdentity,
-        table.columns().stream()
-            .filter(Column::isTransferred)
-            .filter(
-                column ->
-                    hasFullIdentity
-                        || table.primaryKeyName().isEmpty()
-                        || table.primaryKeyColumnIds().contains(column.id()))
-            .map(column -> List.of(column.name(), column.type()))
-            .toList());
+    return table != null && StreamProperties.hasSameIdentity(oldTable.getTable(), table.getTable());
   }
 
   /**
@@ -203,12 +192,18 @@ final class DeleteDelayer {
   List<Change> takeReleasedDeletes(boolean prefersLeaves) {
     releaseCandidates();
     if (prefersLeaves && getHeapBytes() > MAX_HEAP_BYTES) {
-      releaseOldest(node -> !node.delete.hasTombstone() && !iterateChildren(node).hasNext());
+      for (Node node : nodes) {
+        if (cascadesById.containsKey(node.delete.deleteId())) {
+          overflowedIds.add(node.delete.deleteId());
+          candidates.add(node);
+        }
+      }
+      releaseCandidates();
       releaseOldest(node -> !iterateChildren(node).hasNext());
       releaseOldest(_ -> true);
     }
     while (getHeapBytes() > MAX_HEAP_BYTES) {
-      releaseNode(nodes.iterator().next());
+      releaseEarly(nodes.iterator().next());
       releaseCandidates();
     }
     if (releasedNodes.isEmpty()) {
@@ -234,21 +229,35 @@ final class DeleteDelayer {
     return changes;
   }
 
-  /** Returns whether the consumer may have a child of a row that a write has released. */
+  /** Returns whether the consumer may have a child of a row that was released early. */
   boolean mayHaveOrphans() {
     if (!earlyReleases.tombstoneKeys.isEmpty()) {
       return true;
     }
-    List<byte[]> keys = earlyReleases.ownKeys;
+    List<byte[]> keys = earlyReleases.referencedKeys;
+    LongSet hashes = earlyReleases.keyHashes;
+    if (!hashes.isEmpty()) {
+      childrenByParentKey.keySet().stream()
+          .filter(key -> hashes.contains(Keys.computeHash(key)))
+          .forEach(keys::add);
+      hashes.clear();
+    }
     while (!keys.isEmpty() && !childrenByParentKey.containsKey(keys.getLast())) {
       keys.removeLast();
     }
     return !keys.isEmpty();
   }
 
-  /** Makes {@link #mayHaveOrphans} ignore the writes so far. */
+  /** Returns whether a row was released early since the previous call. */
+  boolean takeEarlyReleaseFlag() {
+    boolean result = hasEarlyRelease;
+    hasEarlyRelease = false;
+    return result;
+  }
+
+  /** Makes {@link #mayHaveOrphans} ignore the releases so far. */
   void forgetOrphans() {
-    if (!earlyReleases.cascadeIds.isEmpty()) {
+    if (!earlyReleases.cascadeIds.isEmpty() || !earlyReleases.referencedKeys.isEmpty()) {
       earlyReleases = new EarlyReleases();
     }
   }
@@ -263,7 +272,7 @@ final class DeleteDelayer {
         return;
       }
       if (!node.isReleased && condition.test(node)) {
-        releaseNode(node);
+        releaseEarly(node);
         releaseCandidates();
       }
     }
@@ -272,7 +281,15 @@ final class DeleteDelayer {
   private void releaseCandidates() {
     while (!candidates.isEmpty()) {
       Node candidate = candidates.remove();
-      if (!candidate.isReleased) {
+      if (candidate.isReleased) {
+        continue;
+      }
+      if (overflowedIds.contains(candidate.delete.deleteId())
+          && !candidate.delete.hasTombstone()
+          && !iterateChildren(candidate).hasNext()
+          && isPinned(candidate)) {
+        releaseEarly(candidate);
+      } else {
         findUnpinnedDescendants(candidate).forEach(this::releaseNode);
       }
     }
@@ -328,31 +345,29 @@ final class DeleteDelayer {
   private void releaseHolder(byte[] key) {
     Node holder = nodesByOwnKey.get(key);
     if (holder != null) {
-      releaseWithChildren(List.of(holder), this::recordEarlyRelease);
+      releaseWithChildren(List.of(holder));
     }
   }
 
-  private void recordEarlyRelease(Node node) {
+  private void releaseEarly(Node node) {
+    hasEarlyRelease = true;
+    node.ownKeys.forEach(key -> earlyReleases.keyHashes.add(Keys.computeHash(key)));
     TransactionId id = node.delete.deleteId();
-    if (earlyReleases.cascadeIds.contains(id) || isPinned(node)) {
-      earlyReleases.ownKeys.addAll(node.ownKeys);
-      if (earlyReleases.cascadeIds.add(id)) {
-        requireNonNull(cascadesById.get(id))
-            .tombstoneNodes
-            .forEach(holder -> earlyReleases.tombstoneKeys.add(holder.delete.key()));
-      }
+    if (isPinned(node) && earlyReleases.cascadeIds.add(id)) {
+      requireNonNull(cascadesById.get(id))
+          .tombstoneNodes
+          .forEach(holder -> earlyReleases.tombstoneKeys.add(holder.delete.key()));
     }
+    releaseNode(node);
   }
 
-  /** {@code listener} sees each row before its release. */
-  private void releaseWithChildren(Collection<Node> roots, Consumer<Node> listener) {
+  private void releaseWithChildren(Collection<Node> roots) {
     var remaining = new ArrayDeque<>(roots);
     while (!remaining.isEmpty()) {
       Node node = remaining.remove();
       if (!node.isReleased) {
-        listener.accept(node);
         iterateChildren(node).forEachRemaining(remaining::add);
-        releaseNode(node);
+        releaseEarly(node);
       }
     }
   }
@@ -363,6 +378,10 @@ final class DeleteDelayer {
     releasedNodes.add(node);
     sizeBytes -= node.delete.computeSizeBytes();
     node.ownKeys.forEach(nodesByOwnKey::remove);
+    Cascade cascade = cascadesById.get(node.delete.deleteId());
+    if (cascade != null) {
+      cascade.pinnedNodes.remove(node);
+    }
     if (node.delete.hasTombstone()) {
       clearTombstone(node);
     }
@@ -382,6 +401,7 @@ final class DeleteDelayer {
     cascade.tombstoneNodes.remove(node);
     if (cascade.tombstoneNodes.isEmpty()) {
       cascadesById.remove(node.delete.deleteId());
+      overflowedIds.remove(node.delete.deleteId());
       candidates.addAll(cascade.pinnedNodes);
     }
   }

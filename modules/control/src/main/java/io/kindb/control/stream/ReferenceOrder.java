@@ -1,22 +1,22 @@
 package io.kindb.control.stream;
 
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.StrongComponents;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.kvclient.Slices;
-import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,46 +27,78 @@ import java.util.stream.IntStream;
  * consumer's own ON UPDATE action can move the references.
  *
  * <p>A change only moves ahead of one that needs it, and never ahead of an earlier one of its row.
+ *
+ * <p>It retains no change, and of a key only a 64-bit hash, so that it can sort a transaction whose
+ * rows are on disk. Its records and linked lists are ranges of {@link #words}.
  */
 final class ReferenceOrder {
-  private static final int NO_INDEX = -1;
+  /** The index of no change, and the address of no record. */
+  private static final int NONE = -1;
 
-  /** The keys of a change, and the indexes of the changes that must precede it. */
-  private record Node(
+  private static final int HASH_ENTRY_BYTES = 24;
+
+  // The offsets in the record of a key, which has its history up to the current step.
+
+  /** The last change of the row that has this primary key. */
+  private static final int WRITER = 0;
+
+  /** The change that has taken the key, unless it was given up again. */
+  private static final int TAKER = 1;
+
+  private static final int RELEASER = 2;
+
+  /** The list of the changes that have referenced the key, perhaps while no row had it. */
+  private static final int EARLY_CHILDREN = 3;
+
+  /** The list of the changes that have removed a reference to the key's first row. */
+  private static final int FIRST_CHILDREN = 4;
+
+  /** The address of such a list for the key's last row. */
+  private static final int FORMER_CHILDREN = 5;
+
+  private static final int KEY_WORD_COUNT = 6;
+
+  // The offsets in the record of a change.
+
+  /** The list of the changes that must precede it. */
+  private static final int DEPENDENCIES = 0;
+
+  /** The list of the {@link #FORMER_CHILDREN} of the keys that it gives up. */
+  private static final int AWAITED_LISTS = 1;
+
+  private static final int CHANGE_WORD_COUNT = 2;
+
+  /** The keys and references that a change alters. */
+  record ChangedKeys(
+      Change change,
       List<byte[]> takenKeys,
       List<byte[]> releasedKeys,
       List<byte[]> addedReferences,
-      IntList dependencies,
-      List<IntList> formerChildren) {}
-
-  /** The history of a key up to the current step. */
-  private static final class KeyState {
-    /** The last change of the row that has this primary key. */
-    int writerIndex = NO_INDEX;
-
-    /** The change that has taken the key, unless it was given up again. */
-    int takerIndex = NO_INDEX;
-
-    int releaserIndex = NO_INDEX;
-    boolean isRetaken;
-
-    /** The changes that have removed a reference, until the key is taken again. */
-    IntList formerChildren = new IntArrayList(0);
-
-    /** The {@code formerChildren} of the row that had the key before the transaction. */
-    final IntList firstChildren = formerChildren;
-
-    /** The changes that have referenced the key, perhaps while no row had it. */
-    final IntList earlyChildren = new IntArrayList(0);
+      List<byte[]> removedReferences) {
+    static ChangedKeys computeKeys(Change change) {
+      TableSchema table = change.table();
+      Row oldRow = change.oldValue() == null ? null : change.decodeOldRow();
+      Row newRow = change.newValue() == null ? null : change.decodeNewRow();
+      List<byte[]> oldKeys = oldRow == null ? List.of() : RowKeys.listOwnKeys(table, oldRow);
+      List<byte[]> newKeys = newRow == null ? List.of() : RowKeys.listOwnKeys(table, newRow);
+      List<byte[]> oldParents = oldRow == null ? List.of() : RowKeys.listParentKeys(table, oldRow);
+      List<byte[]> newParents = newRow == null ? List.of() : RowKeys.listParentKeys(table, newRow);
+      return new ChangedKeys(
+          change,
+          RowKeys.subtractKeys(newKeys, oldKeys),
+          RowKeys.subtractKeys(oldKeys, newKeys),
+          RowKeys.subtractKeys(newParents, oldParents),
+          RowKeys.subtractKeys(oldParents, newParents));
+    }
   }
 
-  private final List<Change> changes;
-  private final List<Node> nodes = new ArrayList<>();
-  private final Map<byte[], KeyState> statesByKey = KeyMap.createLookupMap();
-  private int stepStartIndex;
+  private final IntArrayList words = new IntArrayList();
+  private final IntArrayList changeAddresses = new IntArrayList();
+  private final Long2IntOpenHashMap keyAddressesByHash = new Long2IntOpenHashMap();
+  private final List<ChangedKeys> currentStep = new ArrayList<>();
 
-  private ReferenceOrder(List<Change> changes) {
-    this.changes = changes;
+  ReferenceOrder() {
+    keyAddressesByHash.defaultReturnValue(NONE);
   }
 
   /** Yields a mutable list. {@code changes} are ordered by step, and keep the unique keys valid. */
@@ -74,8 +106,8 @@ final class ReferenceOrder {
     if (!hasParentAndChild(changes)) {
       return Promise.of(changes);
     }
-    var order = new ReferenceOrder(changes);
-    return Slices.forEach(loop, changes, order::addChange)
+    var order = new ReferenceOrder();
+    return Slices.forEach(loop, changes, change -> order.addChange(ChangedKeys.computeKeys(change)))
         .map(
             _ -> {
               order.finishStep();
@@ -85,12 +117,34 @@ final class ReferenceOrder {
             });
   }
 
-  private IntStream sortIndexes() {
+  /** Is the same on every node. */
+  long estimateHeapBytes() {
+    return (long) Integer.BYTES * (words.size() + changeAddresses.size())
+        + (long) HASH_ENTRY_BYTES * keyAddressesByHash.size();
+  }
+
+  /** Returns whether a later change may precede all that were added. */
+  boolean isIndependent(ChangedKeys keys) {
+    int rowAddress = findKey(keys.change.oldKey());
+    return (rowAddress == NONE || words.getInt(rowAddress + WRITER) == NONE)
+        && keys.releasedKeys.stream().allMatch(key -> findKey(key) == NONE)
+        && keys.takenKeys.stream().allMatch(key -> findKey(key) == NONE)
+        && keys.addedReferences.stream().noneMatch(this::hasChangedRow);
+  }
+
+  private boolean hasChangedRow(byte[] key) {
+    int address = findKey(key);
+    return address != NONE
+        && (words.getInt(address + TAKER) != NONE || words.getInt(address + RELEASER) != NONE);
+  }
+
+  /** Returns the indexes of the added changes, in their new order. Requires {@link #finishStep}. */
+  IntStream sortIndexes() {
     List<int[]> components = findComponents(/* awaitsFormerChildren= */ true);
-    if (components.size() == nodes.size()) {
+    if (components.size() == changeAddresses.size()) {
       return components.stream().flatMapToInt(Arrays::stream);
     }
-    int[] ranks = new int[nodes.size()];
+    int[] ranks = new int[changeAddresses.size()];
     int rank = 0;
     for (int[] component : findComponents(/* awaitsFormerChildren= */ false)) {
       Arrays.sort(component);
@@ -106,10 +160,18 @@ final class ReferenceOrder {
   }
 
   private List<int[]> findComponents(boolean awaitsFormerChildren) {
-    return StrongComponents.sortComponents(
-        nodes.stream()
-            .map(node -> listDependencies(node, awaitsFormerChildren))
-            .toArray(int[][]::new));
+    int[][] dependencies = new int[changeAddresses.size()][];
+    var indexes = new IntArrayList();
+    for (int index = 0; index < dependencies.length; index++) {
+      int address = changeAddresses.getInt(index);
+      if (awaitsFormerChildren) {
+        visitBackward(address + AWAITED_LISTS, list -> visitBackward(list, indexes::add));
+      }
+      visitBackward(address + DEPENDENCIES, indexes::add);
+      dependencies[index] = IntArrays.reverse(indexes.toIntArray());
+      indexes.clear();
+    }
+    return StrongComponents.sortComponents(dependencies);
   }
 
   private static boolean hasParentAndChild(List<Change> changes) {
@@ -124,93 +186,112 @@ final class ReferenceOrder {
         .anyMatch(edge -> tableIds.contains(edge.getParent().getId()));
   }
 
-  private void addChange(Change change) {
-    int index = nodes.size();
-    if (change.step() != changes.get(stepStartIndex).step()) {
+  void addChange(ChangedKeys keys) {
+    Change change = keys.change;
+    if (!currentStep.isEmpty() && change.step() != currentStep.getFirst().change.step()) {
       finishStep();
     }
-    TableSchema table = change.table();
-    Row oldRow = change.oldValue() == null ? null : change.decodeOldRow();
-    Row newRow = change.newValue() == null ? null : change.decodeNewRow();
-    List<byte[]> oldKeys = oldRow == null ? List.of() : RowKeys.listOwnKeys(table, oldRow);
-    List<byte[]> newKeys = newRow == null ? List.of() : RowKeys.listOwnKeys(table, newRow);
-    List<byte[]> oldReferences = oldRow == null ? List.of() : RowKeys.listParentKeys(table, oldRow);
-    List<byte[]> newReferences = newRow == null ? List.of() : RowKeys.listParentKeys(table, newRow);
-    var node =
-        new Node(
-            RowKeys.subtractKeys(newKeys, oldKeys),
-            RowKeys.subtractKeys(oldKeys, newKeys),
-            RowKeys.subtractKeys(newReferences, oldReferences),
-            new IntArrayList(0),
-            new ArrayList<>(0));
-    nodes.add(node);
-    int writerIndex = oldRow == null ? NO_INDEX : getState(change.oldKey()).writerIndex;
-    addDependency(node, writerIndex);
-    for (byte[] key : node.releasedKeys) {
-      KeyState state = getState(key);
-      state.takerIndex = NO_INDEX;
-      state.releaserIndex = index;
-      state.earlyChildren.clear();
-      node.formerChildren.add(state.formerChildren);
+    currentStep.add(keys);
+    int index = changeAddresses.size();
+    changeAddresses.add(allocateWords(CHANGE_WORD_COUNT));
+    int writerIndex =
+        change.oldValue() == null ? NONE : words.getInt(getKey(change.oldKey()) + WRITER);
+    addDependency(index, writerIndex);
+    for (byte[] key : keys.releasedKeys) {
+      int address = getKey(key);
+      words.set(address + TAKER, NONE);
+      words.set(address + RELEASER, index);
+      words.set(address + EARLY_CHILDREN, NONE);
+      appendValue(
+          changeAddresses.getInt(index) + AWAITED_LISTS, words.getInt(address + FORMER_CHILDREN));
     }
-    boolean deletesStoredRow = newRow == null && writerIndex == NO_INDEX;
-    for (byte[] key : RowKeys.subtractKeys(oldReferences, newReferences)) {
-      KeyState state = getState(key);
-      state.formerChildren.add(index);
-      if (deletesStoredRow && state.isRetaken) {
-        state.firstChildren.add(index);
+    boolean deletesStoredRow = change.newValue() == null && writerIndex == NONE;
+    for (byte[] key : keys.removedReferences) {
+      int address = getKey(key);
+      int list = words.getInt(address + FORMER_CHILDREN);
+      appendValue(list, index);
+      if (deletesStoredRow && list != address + FIRST_CHILDREN) {
+        appendValue(address + FIRST_CHILDREN, index);
       }
     }
   }
 
   /** A step gives up its keys and references, then takes keys, and then references them. */
-  private void finishStep() {
-    for (int index = stepStartIndex; index < nodes.size(); index++) {
-      if (changes.get(index).newValue() != null) {
-        getState(changes.get(index).key()).writerIndex = index;
+  void finishStep() {
+    int startIndex = changeAddresses.size() - currentStep.size();
+    int index = startIndex;
+    for (ChangedKeys keys : currentStep) {
+      if (keys.change.newValue() != null) {
+        words.set(getKey(keys.change.key()) + WRITER, index);
       }
-      for (byte[] key : nodes.get(index).takenKeys) {
-        takeKey(getState(key), index);
+      for (byte[] key : keys.takenKeys) {
+        takeKey(getKey(key), index);
       }
+      index++;
     }
-    for (int index = stepStartIndex; index < nodes.size(); index++) {
-      for (byte[] key : nodes.get(index).addedReferences) {
-        KeyState state = getState(key);
-        addDependency(nodes.get(index), state.takerIndex);
-        if (state.takerIndex == NO_INDEX) {
-          state.earlyChildren.add(index);
+    index = startIndex;
+    for (ChangedKeys keys : currentStep) {
+      for (byte[] key : keys.addedReferences) {
+        int address = getKey(key);
+        int takerIndex = words.getInt(address + TAKER);
+        addDependency(index, takerIndex);
+        if (takerIndex == NONE) {
+          appendValue(address + EARLY_CHILDREN, index);
         }
       }
+      index++;
     }
-    stepStartIndex = nodes.size();
+    currentStep.clear();
   }
 
-  private void takeKey(KeyState state, int index) {
-    addDependency(nodes.get(index), state.releaserIndex);
-    state.takerIndex = index;
-    state.earlyChildren.forEach((int childIndex) -> addDependency(nodes.get(childIndex), index));
-    state.earlyChildren.clear();
-    if (state.releaserIndex != NO_INDEX) {
-      state.isRetaken = true;
-      state.formerChildren = new IntArrayList(0);
-    }
-  }
-
-  private KeyState getState(byte[] key) {
-    return statesByKey.computeIfAbsent(key, _ -> new KeyState());
-  }
-
-  private static void addDependency(Node node, int index) {
-    if (index != NO_INDEX) {
-      node.dependencies.add(index);
+  private void takeKey(int address, int index) {
+    int releaserIndex = words.getInt(address + RELEASER);
+    addDependency(index, releaserIndex);
+    words.set(address + TAKER, index);
+    visitBackward(address + EARLY_CHILDREN, childIndex -> addDependency(childIndex, index));
+    words.set(address + EARLY_CHILDREN, NONE);
+    if (releaserIndex != NONE) {
+      words.set(address + FORMER_CHILDREN, allocateWords(1));
     }
   }
 
-  private static int[] listDependencies(Node node, boolean awaitsFormerChildren) {
-    var indexes = new IntArrayList(node.dependencies);
-    if (awaitsFormerChildren) {
-      node.formerChildren.forEach(indexes::addAll);
+  private int findKey(byte[] key) {
+    return keyAddressesByHash.get(Keys.computeHash(key));
+  }
+
+  /** Returns the address of the record of {@code key}, which it creates if absent. */
+  private int getKey(byte[] key) {
+    int address = keyAddressesByHash.putIfAbsent(Keys.computeHash(key), words.size());
+    if (address == NONE) {
+      address = allocateWords(KEY_WORD_COUNT);
+      words.set(address + FORMER_CHILDREN, address + FIRST_CHILDREN);
     }
-    return indexes.toIntArray();
+    return address;
+  }
+
+  private int allocateWords(int wordCount) {
+    for (int count = 0; count < wordCount; count++) {
+      words.add(NONE);
+    }
+    return words.size() - wordCount;
+  }
+
+  private void addDependency(int index, int earlierIndex) {
+    if (earlierIndex != NONE) {
+      appendValue(changeAddresses.getInt(index) + DEPENDENCIES, earlierIndex);
+    }
+  }
+
+  /** The word at {@code list} addresses the last cell, which has a value and the previous cell. */
+  private void appendValue(int list, int value) {
+    int previousCell = words.set(list, words.size());
+    words.add(value);
+    words.add(previousCell);
+  }
+
+  private void visitBackward(int list, IntConsumer visitor) {
+    for (int cell = words.getInt(list); cell != NONE; cell = words.getInt(cell + 1)) {
+      visitor.accept(words.getInt(cell));
+    }
   }
 }

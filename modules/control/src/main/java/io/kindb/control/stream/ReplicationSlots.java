@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.job.EndedCascades;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.stream.ReplicationSlot.Owner;
 import io.kindb.control.stream.ReplicationSlot.State;
@@ -14,6 +15,7 @@ import io.kindb.kvclient.read.PinnedSnapshot;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.kvclient.system.InternalRows;
 import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.Disk;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -136,6 +138,7 @@ public final class ReplicationSlots {
             owner,
             null);
     return removeAbandonedSlots()
+        .then(_ -> awaitCascadesOfOtherSlots(cancellationCheck))
         .then(_ -> store.editSlots(slots -> addSlot(slots, created)))
         .then(
             _ ->
@@ -145,6 +148,17 @@ public final class ReplicationSlots {
                             removeSlot(created)
                                 .handle(
                                     _ -> Promise.failed(failure), _ -> Promise.failed(failure))));
+  }
+
+  /** A slot's creation ends each {@link JoinedTransaction} that still waits for its cascade. */
+  private Promise<Unit> awaitCascadesOfOtherSlots(Runnable cancellationCheck) {
+    return store
+        .readSlots()
+        .then(
+            slots ->
+                slots.stream().anyMatch(slot -> slot.delaysDeletes() && slot.state() == State.READY)
+                    ? EndedCascades.awaitRunningCascades(gateway, cancellationCheck)
+                    : Promise.done());
   }
 
   private static Unit addSlot(List<ReplicationSlot> slots, ReplicationSlot created) {
@@ -253,9 +267,12 @@ public final class ReplicationSlots {
         .andFinally(merger::close);
   }
 
-  /** Acquires a slot. Its reader skips the transactions that committed below {@code startLsn}. */
+  /**
+   * Acquires a slot. Its reader skips the transactions that committed below {@code startLsn}. It has
+   * temporary files in {@code spillDirectory} of {@code disk}, which the node empties when it starts.
+   */
   public Promise<SlotReader> openSlot(
-      String name, int databaseId, Owner owner, List<String> publicationNames, long startLsn) {
+      String name, int databaseId, Owner owner, List<String> publicationNames, long startLsn, Disk disk, String spillDirectory) {
     return getIdleSlot(name, owner)
         .then(
             slot -> {
@@ -271,7 +288,7 @@ public final class ReplicationSlots {
               }
               return store.updateSlot(slot, current -> current.withOwner(owner));
             })
-        .map(slot -> new SlotReader(store, getHold(slot), slot, publicationNames, startLsn));
+        .map(slot -> new SlotReader(store, getHold(slot), slot, publicationNames, startLsn, () -> new ChangeSpool(gateway.loop(), disk, spillDirectory)));
   }
 
   /** Fails with 55006 while another session uses the slot. */

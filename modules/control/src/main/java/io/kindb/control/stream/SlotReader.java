@@ -8,6 +8,7 @@ import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * One session's use of a slot.
@@ -50,7 +51,8 @@ public final class SlotReader {
       SlotHold hold,
       ReplicationSlot acquired,
       List<String> publicationNames,
-      long requestedLsn) {
+      long requestedLsn,
+      Supplier<ChangeSpool> spoolFactory) {
     this.store = store;
     this.hold = hold;
     this.acquired = acquired;
@@ -59,7 +61,7 @@ public final class SlotReader {
     long startLsn = Math.max(requestedLsn, confirmedLsn);
     merger = new ChangeMerger(hold, confirmedPosition);
     decoder = new ChangeDecoder(hold, acquired, publicationNames, startLsn, merger::checkOpen);
-    joiner = new TransactionJoiner(hold.gateway().loop(), confirmedPosition, startLsn);
+    joiner = new TransactionJoiner(hold.gateway().loop(), spoolFactory, confirmedPosition, startLsn);
   }
 
   /**
@@ -85,16 +87,27 @@ public final class SlotReader {
     }
     return decoder
         .decodeTransaction(transaction)
-        .then(decoded -> joiner.addTransaction(decoded, decoder.mayHaveOrphans()))
         .then(
-            ready -> {
+            decoded -> {
+              merger.checkOpen();
+              return joiner.addTransaction(
+                  decoded,
+                  decoder.takeEarlyReleaseFlag(),
+                  decoder.mayHaveOrphans(),
+                  part -> {
+                    if (!part.isContinued()) {
+                      decodedLsn = part.source().getEndLsn();
+                    }
+                    return consumer.apply(part);
+                  });
+            })
+        .map(
+            unit -> {
               if (!joiner.isWaiting()) {
                 decodedLsn = transaction.getEndLsn();
                 decoder.forgetOrphans();
               }
-              return ready.size() == 1
-                  ? consumer.apply(ready.getFirst())
-                  : Parallel.forEach(ready, 1, consumer);
+              return unit;
             });
   }
 
@@ -174,6 +187,7 @@ public final class SlotReader {
    */
   public Promise<Unit> close() {
     merger.close();
+    joiner.close();
     return store
         .updateSlot(
             acquired,

@@ -1,52 +1,47 @@
 package io.kindb.control.stream;
 
-import io.kindb.catalog.Table;
-import io.kindb.catalog.TableSchema;
-import io.kindb.control.stream.DecodedTransaction.Change;
-import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import io.kindb.runtime.Unit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps foreign keys valid (L6) when a write needs the key of a delayed row, and so releases that
- * row before its children. The stream then waits for the row's cascade, and sends all transactions
- * from the write to the cascade's end as one, in which the children come first.
+ * Keeps foreign keys valid (L6) when a delayed row is released before its children, because a write
+ * needs its key, its table changes, or too many rows are delayed. The stream then waits for the
+ * row's cascade, and sends all transactions up to that cascade's end as one {@link
+ * JoinedTransaction}.
  *
- * <p>The transactions stay separate if they are too large, or have two definitions of a table. So
- * they do if they may span the snapshot of a new slot, since a subscriber that has copied a table
- * there would apply the earlier ones again.
+ * <p>That ends early if it is full, or before a transaction that it cannot take. So it does before
+ * the snapshot of a new slot, since a subscriber that has copied a table there would apply the
+ * earlier changes again.
  *
  * <p>Invariant: no position is stored, and no LSN reported, within the waiting transactions. So
  * this state need not survive its reader.
  */
 final class TransactionJoiner {
-  private static final long MAX_HEAP_BYTES = 32 << 20;
-  private static final int HEAP_BYTES_PER_CHANGE = 160;
-
   private final EventLoop loop;
+  private final Supplier<ChangeSpool> spoolFactory;
   private final long startLsn;
-  private final List<DecodedTransaction> waitingTransactions = new ArrayList<>(0);
-  private final Map<Integer, Table> tablesByOid = new HashMap<>(0);
-  private long heapBytes;
+  private @Nullable JoinedTransaction joined;
   private boolean excludesNewSnapshots;
 
   /** Drops the transactions that have committed below {@code startLsn}, and the empty ones. */
-  TransactionJoiner(EventLoop loop, StreamPosition start, long startLsn) {
+  TransactionJoiner(
+      EventLoop loop, Supplier<ChangeSpool> spoolFactory, StreamPosition start, long startLsn) {
     this.loop = loop;
+    this.spoolFactory = spoolFactory;
     this.startLsn = startLsn;
     excludesNewSnapshots = start.excludesNewSnapshots();
   }
 
   boolean isWaiting() {
-    return !waitingTransactions.isEmpty();
+    return joined != null;
   }
 
   long getHeapBytes() {
-    return heapBytes;
+    return joined == null ? 0 : joined.estimateHeapBytes();
   }
 
   /** See {@link StreamPosition#excludesNewSnapshots}. */
@@ -59,66 +54,64 @@ final class TransactionJoiner {
   }
 
   /**
-   * Yields the transactions to send.
+   * Passes to {@code consumer} what can be sent after {@code transaction}.
    *
-   * @param leavesOrphans whether a row may lack its parent after {@code transaction}
+   * @param hasEarlyRelease whether it has a row whose children may follow later
+   * @param leavesOrphans whether a row may lack its parent after it
    */
-  Promise<List<DecodedTransaction>> addTransaction(
-      DecodedTransaction transaction, boolean leavesOrphans) {
-    boolean isSent = !transaction.isEmpty() && transaction.source().commitLsn() >= startLsn;
-    if (!isWaiting() && (!leavesOrphans || !isSent)) {
-      return Promise.of(isSent ? List.of(transaction) : List.of());
+  Promise<Unit> addTransaction(
+      DecodedTransaction transaction,
+      boolean hasEarlyRelease,
+      boolean leavesOrphans,
+      Function<DecodedTransaction, Promise<Unit>> consumer) {
+    JoinedTransaction current = joined;
+    // A consumer that restarts from the LSN of a change lacks the whole joined transaction. One
+    // that restarts between two transactions has got the earlier ones from an earlier release.
+    if (current != null
+        && (!excludesNewSnapshots
+            || !current.canAdd(transaction)
+            || (current.getCommitLsn() < startLsn
+                && startLsn < transaction.source().beginLsn()))) {
+      return sendJoined(current, consumer)
+          .then(_ -> addTransaction(transaction, hasEarlyRelease, leavesOrphans, consumer));
     }
-    if (isSent) {
-      waitingTransactions.add(transaction);
-      heapBytes += (long) HEAP_BYTES_PER_CHANGE * (transaction.changes().size() + 1);
-      for (CommittedChange logged : transaction.source().changes()) {
-        heapBytes += logged.computeSizeBytes();
+    if (current == null) {
+      if (transaction.isEmpty()) {
+        return Promise.done();
       }
-    }
-    if (!addTables(transaction)
-        || !excludesNewSnapshots
-        || !transaction.truncatedTables().isEmpty()
-        || heapBytes > MAX_HEAP_BYTES) {
-      return Promise.of(takeTransactions());
-    }
-    return leavesOrphans ? Promise.of(List.of()) : joinTransactions(transaction.source());
-  }
-
-  /** Returns false if a table has another definition than in the waiting transactions. */
-  private boolean addTables(DecodedTransaction transaction) {
-    return transaction.changes().stream()
-        .map(Change::table)
-        .distinct()
-        .map(TableSchema::getTable)
-        .allMatch(table -> tablesByOid.computeIfAbsent(table.getOid(), _ -> table).equals(table));
-  }
-
-  private List<DecodedTransaction> takeTransactions() {
-    List<DecodedTransaction> transactions = List.copyOf(waitingTransactions);
-    waitingTransactions.clear();
-    tablesByOid.clear();
-    heapBytes = 0;
-    return transactions;
-  }
-
-  /** Each change keeps its LSN, and gets a step of its own, since their order is valid. */
-  private Promise<List<DecodedTransaction>> joinTransactions(LoggedTransaction last) {
-    List<DecodedTransaction> transactions = takeTransactions();
-    var changes = new ArrayList<Change>();
-    for (DecodedTransaction transaction : transactions) {
-      long lsn = transaction.source().beginLsn();
-      for (Change change : transaction.changes()) {
-        changes.add(change.withPosition(changes.size(), change.lsn() != 0 ? change.lsn() : ++lsn));
+      if (!hasEarlyRelease || !leavesOrphans || !excludesNewSnapshots) {
+        return transaction.source().commitLsn() >= startLsn
+            ? consumer.apply(transaction)
+            : Promise.done();
       }
+      current = new JoinedTransaction(loop, spoolFactory.get(), transaction.source());
+      joined = current;
     }
-    var source =
-        new LoggedTransaction(
-            last.timestamp(),
-            transactions.getFirst().source().beginLsn(),
-            last.commitLsn(),
-            List.of());
-    return ReferenceOrder.sortChanges(loop, changes)
-        .map(sorted -> List.of(new DecodedTransaction(source, List.of(), sorted)));
+    JoinedTransaction extended = current;
+    return extended
+        .addTransaction(transaction, hasEarlyRelease)
+        .then(
+            _ ->
+                leavesOrphans && !extended.isFull()
+                    ? Promise.done()
+                    : sendJoined(extended, consumer));
+  }
+
+  void close() {
+    if (joined != null) {
+      joined.close();
+    }
+  }
+
+  private Promise<Unit> sendJoined(
+      JoinedTransaction transaction, Function<DecodedTransaction, Promise<Unit>> consumer) {
+    Promise<Unit> sent =
+        transaction.getCommitLsn() >= startLsn ? transaction.sendParts(consumer) : Promise.done();
+    return sent.map(
+        unit -> {
+          transaction.close();
+          joined = null;
+          return unit;
+        });
   }
 }

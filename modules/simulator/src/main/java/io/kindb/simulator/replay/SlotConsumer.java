@@ -8,16 +8,19 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.ReplicationSlot;
+import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.server.Node;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.sql.spill.SpillDirectory;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,13 +87,14 @@ final class SlotConsumer {
     scheduleReconnect(number, durationMillis);
     EventLoop loop = cluster.getMachine(nodeIndex).getProcess().getEventLoop(0);
     Node node = cluster.getNode(nodeIndex);
+    Disk disk = cluster.getMachine(nodeIndex).getProcess().getDisk();
     loop.execute(
         () ->
             Promise.start(
                     () ->
                         slot == null
                             ? createSlot(node, loop, number)
-                            : readSlot(node, loop, number, durationMillis))
+                            : readSlot(node, loop, disk, number, durationMillis))
                 .onComplete(
                     (_, failure) -> {
                       if (failure instanceof SqlException error) {
@@ -140,21 +144,22 @@ final class SlotConsumer {
             });
   }
 
-  private Promise<Unit> readSlot(Node node, EventLoop loop, int number, long durationMillis) {
+  private Promise<Unit> readSlot(Node node, EventLoop loop, Disk disk, int number, long durationMillis) {
     return node.getSlots(loop)
         .openSlot(
             requireNonNull(slot).name(),
             DatabaseEntry.DEFAULT.id(),
             new ReplicationSlot.Owner(0, number),
             List.of(StreamChecker.PUBLICATION_NAME),
-            lsn)
+            lsn, disk, SpillDirectory.NAME)
         .then(
             reader -> {
               loop.schedule(durationMillis, reader::close);
+              var parts = new ArrayList<DecodedTransaction>();
               return Promise.repeatWhile(
                   () ->
                       reader
-                          .readTransactions(transaction -> acceptTransaction(number, transaction))
+                          .readTransactions(part -> acceptPart(number, part, parts))
                           .then(
                               endLsn -> {
                                 checkCurrent(number);
@@ -168,8 +173,20 @@ final class SlotConsumer {
             });
   }
 
-  private Promise<Unit> acceptTransaction(int number, DecodedTransaction transaction) {
+  private Promise<Unit> acceptPart(
+      int number, DecodedTransaction part, List<DecodedTransaction> parts) {
     checkCurrent(number);
+    parts.add(part);
+    if (part.isContinued()) {
+      return Promise.done();
+    }
+    var transaction =
+        new DecodedTransaction(
+            parts.getFirst().source(),
+            parts.stream().flatMap(earlier -> earlier.truncatedTables().stream()).toList(),
+            parts.stream().flatMap(earlier -> earlier.changes().stream()).toList(),
+            /* isContinued= */ false);
+    parts.clear();
     checkInvariant(
         transaction.source().beginLsn() > lsn,
         "beginLsn=%d is not above the consumer's lsn=%d",

@@ -54,6 +54,7 @@ public final class PgOutputEncoder {
   private ByteWriter writer = new ByteWriter();
   private long sendMicros;
   private long lsn;
+  private boolean isInTransaction;
 
   public PgOutputEncoder(
       OutputStyle style,
@@ -74,11 +75,13 @@ public final class PgOutputEncoder {
     sendMessage();
   }
 
-  /** Writes the messages that precede the row changes of {@code transaction}. */
+  /** Writes the messages that precede the row changes of {@code transaction}, or of its part. */
   public void writeBegin(DecodedTransaction transaction) {
     LoggedTransaction source = transaction.source();
     sendMicros = wallClockMicros.getAsLong() - YEAR_2000_MICROS;
     lsn = source.beginLsn();
+    if (!isInTransaction) {
+    isInTransaction = true;
     beginMessage('B', lsn);
     writer.writeLong(source.commitLsn());
     writeCommitTime(source);
@@ -86,6 +89,7 @@ public final class PgOutputEncoder {
         FIRST_TRANSACTION_ID
             + Math.floorMod(source.commitLsn(), Integer.MAX_VALUE - FIRST_TRANSACTION_ID));
     sendMessage();
+    }
     if (!transaction.truncatedTables().isEmpty()) {
       writeTruncate(transaction.truncatedTables());
     }
@@ -130,6 +134,7 @@ public final class PgOutputEncoder {
   }
 
   public void writeCommit(LoggedTransaction source) {
+    isInTransaction = false;
     beginMessage('C', source.getEndLsn());
     writer.writeByte(0);
     writer.writeLong(source.commitLsn());

@@ -23,6 +23,7 @@ import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
+import io.kindb.sql.spill.SpillDirectory;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -250,7 +251,7 @@ final class ReplicationCommands implements SessionSlots {
     return engine
         .getSlots()
         .openSlot(
-            start.slotName(), databaseId, owner, publicationNames, Lsns.parseLsn(start.startLsn()))
+            start.slotName(), databaseId, owner, publicationNames, Lsns.parseLsn(start.startLsn()), engine.getServices().spillDirectory().getDisk(), SpillDirectory.NAME)
         .then(
             reader ->
                 new ReplicationStream(

@@ -127,7 +127,7 @@ final class ReplicationStream {
           if (changes.hasNext()) {
             encoder.writeChange(changes.next());
           }
-          if (!changes.hasNext()) {
+          if (!changes.hasNext() && !transaction.isContinued()) {
             encoder.writeCommit(transaction.source());
           }
           return (changes.nextIndex() % CHANGES_PER_ITERATION == 0

@@ -44,6 +44,10 @@ public final class SpillDirectory {
     disk.listFiles(NAME).forEach(disk::deleteFile);
   }
 
+  public Disk getDisk() {
+    return disk;
+  }
+
   public SpillFile createFile() {
     return new SpillFile(
         this,

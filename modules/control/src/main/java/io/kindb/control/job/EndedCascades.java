@@ -1,4 +1,4 @@
-package io.kindb.control.stream;
+package io.kindb.control.job;
 
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -16,18 +16,18 @@ import java.util.stream.IntStream;
  * Waits for the tombstones of the cascades that have ended. They are removed shortly after a delete
  * is acknowledged, and only then does a stream send their rows.
  */
-final class EndedCascades {
+public final class EndedCascades {
   private static final long POLL_MILLIS = 50;
 
   private EndedCascades() {}
 
   /** The partitions answer at different times, so a second round confirms which cascades run. */
-  static Promise<Unit> awaitRemoval(Gateway gateway) {
+  public static Promise<Unit> awaitRemoval(Gateway gateway) {
     return listCascades(gateway)
         .then(
             firstRound -> {
               Set<TransactionId> endedIds = collectCascadeIds(firstRound);
-              removeRunningIds(firstRound, endedIds);
+              endedIds.removeAll(collectRunningIds(firstRound));
               int[] roundCount = {1};
               return Promise.repeatWhile(
                   () ->
@@ -41,10 +41,34 @@ final class EndedCascades {
                                   round -> {
                                     endedIds.retainAll(collectCascadeIds(round));
                                     if (++roundCount[0] == 2) {
-                                      removeRunningIds(round, endedIds);
+                                      endedIds.removeAll(collectRunningIds(round));
                                     }
                                     return true;
                                   }));
+            });
+  }
+
+  /** Also waits for the cascades that are running now. */
+  public static Promise<Unit> awaitRunningCascades(Gateway gateway, Runnable cancellationCheck) {
+    return listCascades(gateway)
+        .then(
+            firstRound -> {
+              Set<TransactionId> runningIds = collectCascadeIds(firstRound);
+              return Promise.repeatWhile(
+                  () -> {
+                    cancellationCheck.run();
+                    return runningIds.isEmpty()
+                        ? Promise.of(false)
+                        : gateway
+                            .loop()
+                            .sleep(POLL_MILLIS)
+                            .then(_ -> listCascades(gateway))
+                            .map(
+                                round -> {
+                                  runningIds.retainAll(collectCascadeIds(round));
+                                  return true;
+                                });
+                  });
             });
   }
 
@@ -60,9 +84,10 @@ final class EndedCascades {
     return ids;
   }
 
-  private static void removeRunningIds(
-      List<PartitionResponse.Tombstones> round, Set<TransactionId> ids) {
+  private static Set<TransactionId> collectRunningIds(List<PartitionResponse.Tombstones> round) {
+    var ids = new TreeSet<TransactionId>();
     round.forEach(
-        response -> response.roots().forEach(root -> ids.remove(root.tombstone().cascadeId())));
+        response -> response.roots().forEach(root -> ids.add(root.tombstone().cascadeId())));
+    return ids;
   }
 }
