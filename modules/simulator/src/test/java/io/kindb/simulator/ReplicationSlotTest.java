@@ -161,7 +161,8 @@ class ReplicationSlotTest extends SlotTestBase {
 
   /** Each change has 100 kB. Returns the inserts, which have the table's name at their time. */
   private List<String> changeLargeDefinition(int changeCount) {
-    connection.query("ALTER TABLE items ALTER body SET DEFAULT '%s'".formatted("x".repeat(100_000)));
+    connection.query(
+        "ALTER TABLE items ALTER body SET DEFAULT '%s'".formatted("x".repeat(100_000)));
     var inserts = new ArrayList<String>();
     String name = "items";
     for (int count = 1; count <= changeCount; count++) {

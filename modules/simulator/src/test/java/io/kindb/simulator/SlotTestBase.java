@@ -49,7 +49,9 @@ abstract class SlotTestBase {
                 DatabaseEntry.DEFAULT.id(),
                 new ReplicationSlot.Owner(0, nodeIndex),
                 List.of("feed"),
-startLsn, cluster.getMachine(nodeIndex).getProcess().getDisk(), SpillDirectory.NAME));
+                startLsn,
+                cluster.getMachine(nodeIndex).getProcess().getDisk(),
+                SpillDirectory.NAME));
   }
 
   List<String> readChanges(int nodeIndex, SlotReader reader) {

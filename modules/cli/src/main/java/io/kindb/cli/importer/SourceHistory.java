@@ -74,7 +74,9 @@ final class SourceHistory {
 
   private void endReplay() throws SQLException {
     SourceCommit expected = startPosition.lastCommit();
-    if (replayedCommit == null ? expected.lsn() >= confirmedLsn : !replayedCommit.equals(expected)) {
+    if (replayedCommit == null
+        ? expected.lsn() >= confirmedLsn
+        : !replayedCommit.equals(expected)) {
       forgetVerification(
           control, "its stream has %s in place of %s".formatted(replayedCommit, expected));
     }

@@ -90,7 +90,10 @@ final class CascadeBarrier {
 
   private static List<Integer> listAffectedKeyIds(Schema base, Catalog target) {
     var reach = new CascadeReach(base, target, findDelayingTableIds(base, target));
-    return base.getCatalog().foreignKeys().stream().map(ForeignKey::id).filter(reach::isAffected).toList();
+    return base.getCatalog().foreignKeys().stream()
+        .map(ForeignKey::id)
+        .filter(reach::isAffected)
+        .toList();
   }
 
   private static Catalog computeTarget(Catalog base, List<RolloutStep> steps) {

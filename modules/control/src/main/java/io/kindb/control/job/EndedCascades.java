@@ -23,53 +23,36 @@ public final class EndedCascades {
 
   /** The partitions answer at different times, so a second round confirms which cascades run. */
   public static Promise<Unit> awaitRemoval(Gateway gateway) {
-    return listCascades(gateway)
-        .then(
-            firstRound -> {
-              Set<TransactionId> endedIds = collectCascadeIds(firstRound);
-              endedIds.removeAll(collectRunningIds(firstRound));
-              int[] roundCount = {1};
-              return Promise.repeatWhile(
-                  () ->
-                      endedIds.isEmpty()
-                          ? Promise.of(false)
-                          : gateway
-                              .loop()
-                              .sleep(POLL_MILLIS)
-                              .then(_ -> listCascades(gateway))
-                              .map(
-                                  round -> {
-                                    endedIds.retainAll(collectCascadeIds(round));
-                                    if (++roundCount[0] == 2) {
-                                      endedIds.removeAll(collectRunningIds(round));
-                                    }
-                                    return true;
-                                  }));
-            });
+    return awaitTombstones(gateway, /* exemptingRoundCount= */ 2, () -> {});
   }
 
   /** Also waits for the cascades that are running now. */
   public static Promise<Unit> awaitRunningCascades(Gateway gateway, Runnable cancellationCheck) {
-    return listCascades(gateway)
-        .then(
-            firstRound -> {
-              Set<TransactionId> runningIds = collectCascadeIds(firstRound);
-              return Promise.repeatWhile(
-                  () -> {
-                    cancellationCheck.run();
-                    return runningIds.isEmpty()
-                        ? Promise.of(false)
-                        : gateway
-                            .loop()
-                            .sleep(POLL_MILLIS)
-                            .then(_ -> listCascades(gateway))
-                            .map(
-                                round -> {
-                                  runningIds.retainAll(collectCascadeIds(round));
-                                  return true;
-                                });
-                  });
-            });
+    return awaitTombstones(gateway, /* exemptingRoundCount= */ 0, cancellationCheck);
+  }
+
+  /** Ignores a cascade that is running in one of the first {@code exemptingRoundCount} rounds. */
+  private static Promise<Unit> awaitTombstones(
+      Gateway gateway, int exemptingRoundCount, Runnable cancellationCheck) {
+    var awaitedIds = new TreeSet<TransactionId>();
+    int[] roundCount = {0};
+    return Promise.repeatWhile(
+        () ->
+            listCascades(gateway)
+                .then(
+                    round -> {
+                      cancellationCheck.run();
+                      if (++roundCount[0] == 1) {
+                        awaitedIds.addAll(collectCascadeIds(round));
+                      }
+                      awaitedIds.retainAll(collectCascadeIds(round));
+                      if (roundCount[0] <= exemptingRoundCount) {
+                        awaitedIds.removeAll(collectRunningIds(round));
+                      }
+                      return awaitedIds.isEmpty()
+                          ? Promise.of(false)
+                          : gateway.loop().sleep(POLL_MILLIS).map(_ -> true);
+                    }));
   }
 
   private static Promise<List<PartitionResponse.Tombstones>> listCascades(Gateway gateway) {

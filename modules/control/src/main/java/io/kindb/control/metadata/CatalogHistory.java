@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The catalog versions of the commands that a {@link MetadataLog} has dropped below a hold. They
  * are all that a replication slot needs, and grow only with the number of changed tables, while
- * each command of a block repeats the block's whole rollback. Only the newest are in memory, and the
- * others in {@link CatalogSegments}.
+ * each command of a block repeats the block's whole rollback. Only the newest are in memory, and
+ * the others in {@link CatalogSegments}.
  */
 final class CatalogHistory {
   record Revision(
@@ -107,7 +107,8 @@ final class CatalogHistory {
     int formatVersion = state.image().topology().clusterVersion();
     // A segment repeats the whole catalog, so that is at most about half of it.
     if (sizeBytes
-        > Math.max(MIN_SEGMENT_BYTES, segments.isEmpty() ? 0 : segments.getLast().sizeBytes() / 2)) {
+        > Math.max(
+            MIN_SEGMENT_BYTES, segments.isEmpty() ? 0 : segments.getLast().sizeBytes() / 2)) {
       segments.add(store.writeSegment(copyRevisions(), timestamp, formatVersion));
       firstCatalog = lastCatalog;
       revisions.clear();

@@ -46,11 +46,13 @@ final class CatalogSegments {
     var writer = new ByteWriter();
     writer.writeFormatVersion(formatVersion);
     CODEC.write(writer, revisions);
-    var segment = new Segment(revisions.list().getLast().version(), nextTimestamp, writer.getSize());
+    var segment =
+        new Segment(revisions.list().getLast().version(), nextTimestamp, writer.getSize());
     List<byte[]> keys = listKeys(segment);
     for (int index = 0; index < keys.size(); index++) {
       int end = Math.min(segment.sizeBytes, (index + 1) * CHUNK_BYTES);
-      storage.put(keys.get(index), Arrays.copyOfRange(writer.getBuffer(), index * CHUNK_BYTES, end));
+      storage.put(
+          keys.get(index), Arrays.copyOfRange(writer.getBuffer(), index * CHUNK_BYTES, end));
     }
     return segment;
   }

@@ -47,7 +47,10 @@ public final class MetadataLog {
     this.segments = segments;
     if (image != null) {
       baseState = image.baseState;
-      history = image.history == null ? null : new CatalogHistory(segments, image.history, image.baseState);
+      history =
+          image.history == null
+              ? null
+              : new CatalogHistory(segments, image.history, image.baseState);
       image.entries.forEach(this::addEntry);
       timestampsByHolderId.putAll(image.timestampsByHolderId);
     }
@@ -95,8 +98,9 @@ public final class MetadataLog {
   }
 
   /**
-   * Yields the catalog that describes the held changes of {@code version}, or nothing without a hold.
-   * Only a cascade outlives the successor of its version, and has the same steps under it (I14).
+   * Yields the catalog that describes the held changes of {@code version}, or nothing without a
+   * hold. Only a cascade outlives the successor of its version, and has the same steps under it
+   * (I14).
    */
   public Promise<Optional<Catalog>> readCatalog(long holderId, long version) {
     if (!timestampsByHolderId.containsKey(holderId)) {

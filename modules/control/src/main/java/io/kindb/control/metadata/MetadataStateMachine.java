@@ -25,9 +25,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica of the metadata group. Its state is in memory, except {@link CatalogSegments}. It passes each revision to the
- * node's image store, and hands a {@link MetadataLeadership} to a listener whenever it starts to
- * lead.
+ * A replica of the metadata group. Its state is in memory, except {@link CatalogSegments}. It
+ * passes each revision to the node's image store, and hands a {@link MetadataLeadership} to a
+ * listener whenever it starts to lead.
  */
 public final class MetadataStateMachine implements StateMachine {
   private static final Codec<MetadataCommand> COMMAND_CODEC =
@@ -67,7 +67,8 @@ public final class MetadataStateMachine implements StateMachine {
     this.leadershipListener = leadershipListener;
     Checkpoint checkpoint = decodeCheckpoint(clusterVersion, serializedState);
     state = checkpoint.state;
-    log = new MetadataLog(new CatalogSegments(replica.getStorage(), clusterVersion), checkpoint.log);
+    log =
+        new MetadataLog(new CatalogSegments(replica.getStorage(), clusterVersion), checkpoint.log);
     unloggedState = Objects.requireNonNullElse(checkpoint.unloggedState, UnloggedState.EMPTY);
     if (state != null) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));

@@ -247,7 +247,8 @@ final class ChangeDecoder {
         .map(
             ordered -> {
               ordered.removeIf(change -> change.lsn() == 0 && !isPublished.test(change));
-              return new DecodedTransaction(transaction, truncatedTables, ordered, /* isContinued= */ false);
+              return new DecodedTransaction(
+                  transaction, truncatedTables, ordered, /* isContinued= */ false);
             });
   }
 

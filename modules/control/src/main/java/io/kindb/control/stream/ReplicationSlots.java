@@ -268,11 +268,18 @@ public final class ReplicationSlots {
   }
 
   /**
-   * Acquires a slot. Its reader skips the transactions that committed below {@code startLsn}. It has
-   * temporary files in {@code spillDirectory} of {@code disk}, which the node empties when it starts.
+   * Acquires a slot. Its reader skips the transactions that committed below {@code startLsn}. It
+   * has temporary files in {@code spillDirectory} of {@code disk}, which the node empties when it
+   * starts.
    */
   public Promise<SlotReader> openSlot(
-      String name, int databaseId, Owner owner, List<String> publicationNames, long startLsn, Disk disk, String spillDirectory) {
+      String name,
+      int databaseId,
+      Owner owner,
+      List<String> publicationNames,
+      long startLsn,
+      Disk disk,
+      String spillDirectory) {
     return getIdleSlot(name, owner)
         .then(
             slot -> {
@@ -288,7 +295,15 @@ public final class ReplicationSlots {
               }
               return store.updateSlot(slot, current -> current.withOwner(owner));
             })
-        .map(slot -> new SlotReader(store, getHold(slot), slot, publicationNames, startLsn, () -> new ChangeSpool(gateway.loop(), disk, spillDirectory)));
+        .map(
+            slot ->
+                new SlotReader(
+                    store,
+                    getHold(slot),
+                    slot,
+                    publicationNames,
+                    startLsn,
+                    () -> new ChangeSpool(gateway.loop(), disk, spillDirectory)));
   }
 
   /** Fails with 55006 while another session uses the slot. */

@@ -61,7 +61,8 @@ public final class SlotReader {
     long startLsn = Math.max(requestedLsn, confirmedLsn);
     merger = new ChangeMerger(hold, confirmedPosition);
     decoder = new ChangeDecoder(hold, acquired, publicationNames, startLsn, merger::checkOpen);
-    joiner = new TransactionJoiner(hold.gateway().loop(), spoolFactory, confirmedPosition, startLsn);
+    joiner =
+        new TransactionJoiner(hold.gateway().loop(), spoolFactory, confirmedPosition, startLsn);
   }
 
   /**

@@ -70,8 +70,7 @@ final class TransactionJoiner {
     if (current != null
         && (!excludesNewSnapshots
             || !current.canAdd(transaction)
-            || (current.getCommitLsn() < startLsn
-                && startLsn < transaction.source().beginLsn()))) {
+            || (current.getCommitLsn() < startLsn && startLsn < transaction.source().beginLsn()))) {
       return sendJoined(current, consumer)
           .then(_ -> addTransaction(transaction, hasEarlyRelease, leavesOrphans, consumer));
     }

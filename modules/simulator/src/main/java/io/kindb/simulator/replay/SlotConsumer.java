@@ -144,14 +144,17 @@ final class SlotConsumer {
             });
   }
 
-  private Promise<Unit> readSlot(Node node, EventLoop loop, Disk disk, int number, long durationMillis) {
+  private Promise<Unit> readSlot(
+      Node node, EventLoop loop, Disk disk, int number, long durationMillis) {
     return node.getSlots(loop)
         .openSlot(
             requireNonNull(slot).name(),
             DatabaseEntry.DEFAULT.id(),
             new ReplicationSlot.Owner(0, number),
             List.of(StreamChecker.PUBLICATION_NAME),
-            lsn, disk, SpillDirectory.NAME)
+            lsn,
+            disk,
+            SpillDirectory.NAME)
         .then(
             reader -> {
               loop.schedule(durationMillis, reader::close);

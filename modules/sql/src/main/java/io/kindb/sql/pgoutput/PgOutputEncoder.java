@@ -81,14 +81,14 @@ public final class PgOutputEncoder {
     sendMicros = wallClockMicros.getAsLong() - YEAR_2000_MICROS;
     lsn = source.beginLsn();
     if (!isInTransaction) {
-    isInTransaction = true;
-    beginMessage('B', lsn);
-    writer.writeLong(source.commitLsn());
-    writeCommitTime(source);
-    writer.writeInt(
-        FIRST_TRANSACTION_ID
-            + Math.floorMod(source.commitLsn(), Integer.MAX_VALUE - FIRST_TRANSACTION_ID));
-    sendMessage();
+      isInTransaction = true;
+      beginMessage('B', lsn);
+      writer.writeLong(source.commitLsn());
+      writeCommitTime(source);
+      writer.writeInt(
+          FIRST_TRANSACTION_ID
+              + Math.floorMod(source.commitLsn(), Integer.MAX_VALUE - FIRST_TRANSACTION_ID));
+      sendMessage();
     }
     if (!transaction.truncatedTables().isEmpty()) {
       writeTruncate(transaction.truncatedTables());

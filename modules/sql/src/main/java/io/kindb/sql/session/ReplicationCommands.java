@@ -17,13 +17,13 @@ import io.kindb.sql.ast.ReplicationCommand.SnapshotAction;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.SessionSlots;
 import io.kindb.sql.parser.ReplicationParser;
+import io.kindb.sql.spill.SpillDirectory;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
-import io.kindb.sql.spill.SpillDirectory;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -251,7 +251,13 @@ final class ReplicationCommands implements SessionSlots {
     return engine
         .getSlots()
         .openSlot(
-            start.slotName(), databaseId, owner, publicationNames, Lsns.parseLsn(start.startLsn()), engine.getServices().spillDirectory().getDisk(), SpillDirectory.NAME)
+            start.slotName(),
+            databaseId,
+            owner,
+            publicationNames,
+            Lsns.parseLsn(start.startLsn()),
+            engine.getServices().spillDirectory().getDisk(),
+            SpillDirectory.NAME)
         .then(
             reader ->
                 new ReplicationStream(

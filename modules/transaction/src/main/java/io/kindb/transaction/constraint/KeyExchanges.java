@@ -161,8 +161,7 @@ public final class KeyExchanges {
     }
     if (oldKey != null) {
       releasesByKey.put(
-          RowEvent.qualifyKey(update.change.step(), oldKey),
-          new Release(updates.size(), index));
+          RowEvent.qualifyKey(update.change.step(), oldKey), new Release(updates.size(), index));
     }
     if (newKey != null) {
       update.takenKeys.add(newKey);

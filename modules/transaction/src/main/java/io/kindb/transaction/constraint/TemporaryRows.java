@@ -242,7 +242,8 @@ final class TemporaryRows {
       values[key.childColumnIds().get(position)] =
           parent.values()[key.parentColumnIds().get(position)];
     }
-    return tryAssignRow(plan, index, values, key.childColumnIds(), edge) && plan.parents.add(parent);
+    return tryAssignRow(plan, index, values, key.childColumnIds(), edge)
+        && plan.parents.add(parent);
   }
 
   /** {@code values} have a parent on {@code checkedEdge}. */
@@ -269,7 +270,8 @@ final class TemporaryRows {
     }
     if (newKeys.stream().anyMatch(usedKeys::contains)
         || plan.table.getParentEdges().stream()
-            .anyMatch(edge -> !edge.equals(checkedEdge) && lacksParent(edge, previous, put.row()))) {
+            .anyMatch(
+                edge -> !edge.equals(checkedEdge) && lacksParent(edge, previous, put.row()))) {
       return false;
     }
     usedKeys.addAll(newKeys);
