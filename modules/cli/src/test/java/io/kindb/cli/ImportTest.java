@@ -662,8 +662,9 @@ class ImportTest {
                   connection,
                   "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))")
               .getFirst();
-      String query = "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '%s'";
-      waitUntil(() -> !queryLines(connection, query.formatted(lsn)).isEmpty());
+      String query =
+          "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '%s'".formatted(lsn);
+      waitUntil(() -> !queryLines(connection, query).isEmpty());
       assertThat(queryLines(target, "TABLE items")).contains("1");
     }
     POSTGRES.restoreFiles();
