@@ -1,5 +1,6 @@
 package io.kindb.cascade;
 
+import io.kindb.kvclient.BackgroundRequest;
 import io.kindb.kvclient.CascadePermitClient;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RemoteChildCounter;
@@ -16,12 +17,14 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
@@ -43,6 +46,18 @@ public final class CascadeDriver implements CascadeExecutor {
   public CascadeDriver(Gateway gateway) {
     this.gateway = gateway;
     overlaps = new CascadeOverlaps(gateway);
+  }
+
+  @Override
+  public void submitLocalSteps(WorkPriority priority, Supplier<StartedSteps> starter) {
+    gateway
+        .router()
+        .submitLocalWork(
+            priority,
+            () -> {
+              StartedSteps steps = starter.get();
+              return new BackgroundRequest(steps.cost(), steps.applied());
+            });
   }
 
   @Override

@@ -11,11 +11,11 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.StepResponse;
 import io.kindb.partition.protocol.Step;
-import io.kindb.partition.protocol.StepList;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.WorkClass;
@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A narrow level sends its steps at once, in long polls. A wide one queues them for the router's
  * windows, and gets each response when the steps are applied, which measures the delay. It then
- * polls for those that have descendants.
+ * polls for those that have descendants. Its small requests go in batches instead, as long polls
+ * that their recipients pace.
  */
 final class CascadeLevel {
   /** {@code depth} is that of the rows that the steps change. */
@@ -50,7 +52,7 @@ final class CascadeLevel {
 
   // The window is a sum of step weights.
   private static final int MIN_WINDOW_WEIGHT = 32_768;
-  private static final int MAX_WINDOW_WEIGHT = 262_144;
+  private static final int MAX_WINDOW_WEIGHT = 1 << 20;
   private static final int WINDOW_WEIGHT_PER_PARTITION = 256;
 
   /** The entries that one task of the scheduler reads. */
@@ -71,6 +73,9 @@ final class CascadeLevel {
   private static final long MIN_LINGER_MILLIS = 20;
   private static final int REQUESTS_PER_LINGER_MILLI = 32;
 
+  /** A leader responds to a long poll after 2 s. */
+  private static final long BATCH_TIMEOUT_MILLIS = 3_000;
+
   private static final long FAILURE_RETRY_DELAY_MILLIS = 5_000;
 
   final LevelGuard guard;
@@ -89,6 +94,7 @@ final class CascadeLevel {
   /** The tasks that have begun their scan, and have no read in progress. */
   private final ArrayDeque<TombstoneTask> runnableTasks = new ArrayDeque<>(1);
 
+  private @Nullable StepBatcher batcher;
   private @Nullable SetNullQueue setNullQueue;
   private int pruneThreshold = PAGE_SIZE;
   private int pendingReadCount;
@@ -205,13 +211,29 @@ final class CascadeLevel {
       entryCount += PAGE_OVERHEAD;
     }
     scanning = false;
-    if (pendingReadCount == 0) {
-      submitOutboxes();
-    } else {
+    long lingerMillis = computeLingerMillis();
+    if (pendingReadCount > 0) {
       scheduleSubmission();
+    } else if (lingerMillis > 0) {
+      scheduleSubmission(lingerMillis);
+    } else {
+      submitOutboxes();
     }
     refillWindow();
     return computeScanCost(entryCount);
+  }
+
+  /** The tombstones of a wide level arrive over time. A full window admits no further steps. */
+  private long computeLingerMillis() {
+    if (id.depth == 1 || unfinishedWeight > windowWeight / 2 || unsubmittedOutboxes.isEmpty()) {
+      return 0;
+    }
+    int width = estimateWidth(stepCount);
+    return usesBatches(width) ? CascadePriority.computeLingerMillis(width) : 0;
+  }
+
+  private boolean usesBatches(int width) {
+    return width >= thresholds.minBatchedWidth() && hasMemory() && getBatcher().isSparse(width);
   }
 
   /** Other tasks scan while {@code read} waits for the disk or for another partition. */
@@ -269,12 +291,17 @@ final class CascadeLevel {
   }
 
   private void scheduleSubmission() {
+    scheduleSubmission(
+        Math.max(MIN_LINGER_MILLIS, unsubmittedOutboxes.size() / REQUESTS_PER_LINGER_MILLI));
+  }
+
+  private void scheduleSubmission(long delayMillis) {
     if (!submissionScheduled && !unsubmittedOutboxes.isEmpty()) {
       submissionScheduled = true;
       gateway
           .loop()
           .schedule(
-              Math.max(MIN_LINGER_MILLIS, unsubmittedOutboxes.size() / REQUESTS_PER_LINGER_MILLI),
+              delayMillis,
               () -> {
                 submissionScheduled = false;
                 guard.runGuarded(this::submitOutboxes);
@@ -288,28 +315,74 @@ final class CascadeLevel {
     }
     List<StepOutbox> outboxes = unsubmittedOutboxes;
     unsubmittedOutboxes = new ArrayList<>();
+    int width = estimateWidth(stepCount);
     WorkPriority priority =
         outboxes
             .getFirst()
             .entries
             .getFirst()
             .getHandle()
-            .computePriority(estimateWidth(stepCount));
+            .computePriority(Math.max(width, CascadePriority.MIN_LARGE_WIDTH));
+    boolean usesBatches = usesBatches(width);
     for (StepOutbox outbox : outboxes) {
-      if (priority.workClass() == WorkClass.FOREGROUND) {
-        sendRequest(outbox, WorkClass.FOREGROUND, /* longPoll= */ true);
+      if (usesBatches && getBatcher().trySubmitOutbox(outbox, priority)) {
+        continue;
+      }
+      if (CascadePriority.isLarge(width)) {
+        submitRequest(outbox, priority);
       } else {
-        gateway
-            .router()
-            .submitRequest(
-                outbox.partitionId,
-                priority,
-                () ->
-                    new BackgroundRequest(
-                        outbox.getCost(),
-                        sendRequest(outbox, WorkClass.CASCADE, /* longPoll= */ false)));
+        sendRequest(outbox, WorkClass.FOREGROUND, /* longPoll= */ true);
       }
     }
+  }
+
+  private StepBatcher getBatcher() {
+    if (batcher == null) {
+      batcher =
+          new StepBatcher(
+              gateway,
+              (nodeId, outbox, priority) ->
+                  sendInBatch(nodeId, outbox, priority, /* paced= */ true));
+    }
+    return batcher;
+  }
+
+  private void submitRequest(StepOutbox outbox, WorkPriority priority) {
+    gateway
+        .router()
+        .submitRequest(
+            outbox.partitionId,
+            priority,
+            () ->
+                new BackgroundRequest(
+                    outbox.getCost(),
+                    sendRequest(outbox, WorkClass.CASCADE, /* longPoll= */ false)));
+  }
+
+  /**
+   * A request without results is repeated alone, which finds the leader and handles refusals. The
+   * steps that wait are polled in a further batch, which is not {@code paced}.
+   */
+  private void sendInBatch(int nodeId, StepOutbox outbox, WorkPriority priority, boolean paced) {
+    PartitionRequest.ApplySteps request = createRequest(outbox, /* longPoll= */ true, paced);
+    long timeoutMillis = BATCH_TIMEOUT_MILLIS + request.getExtraWaitMillis();
+    gateway
+        .router()
+        .sendInBatch(nodeId, outbox.partitionId, request, WorkClass.CASCADE, timeoutMillis)
+        .onValue(
+            response ->
+                guard.runGuarded(
+                    () -> {
+                      if (response.orElse(null) instanceof PartitionResponse.StepResults results) {
+                        handleResults(
+                            outbox,
+                            request,
+                            results,
+                            waiting -> sendInBatch(nodeId, waiting, priority, /* paced= */ false));
+                      } else {
+                        submitRequest(outbox, priority);
+                      }
+                    }));
   }
 
   /** Returns the catalog version that tags the level's requests. */
@@ -325,20 +398,25 @@ final class CascadeLevel {
     catalogVersion = Math.max(catalogVersion, refusal.minimumVersion());
   }
 
+  /** Closes {@code outbox}. */
+  private PartitionRequest.ApplySteps createRequest(
+      StepOutbox outbox, boolean longPoll, boolean paced) {
+    openOutboxesByPartitionId.remove(outbox.partitionId, outbox);
+    return new PartitionRequest.ApplySteps(
+        catalogVersion,
+        id.cascade,
+        id.depth,
+        outbox.steps.build(),
+        estimateWidth(stepCount),
+        estimateWidth(tombstoneStepCount),
+        longPoll,
+        outbox.entries.getFirst().getHandle().getLockWaitMillis(),
+        paced);
+  }
+
   private Promise<StepResponse> sendRequest(
       StepOutbox outbox, WorkClass workClass, boolean longPoll) {
-    openOutboxesByPartitionId.remove(outbox.partitionId, outbox);
-    StepList steps = outbox.steps.build();
-    var request =
-        new PartitionRequest.ApplySteps(
-            catalogVersion,
-            id.cascade,
-            id.depth,
-            steps,
-            estimateWidth(stepCount),
-            estimateWidth(tombstoneStepCount),
-            longPoll,
-            outbox.entries.getFirst().getHandle().getLockWaitMillis());
+    PartitionRequest.ApplySteps request = createRequest(outbox, longPoll, /* paced= */ false);
     Promise<StepResponse> result = gateway.router().send(outbox.partitionId, request, workClass);
     result
         .reportDefect(gateway.loop(), "a request for cascade steps")
@@ -355,9 +433,9 @@ final class CascadeLevel {
                       } else {
                         handleResults(
                             outbox,
-                            steps,
-                            workClass,
-                            convertResponse(response, failure, steps.count()));
+                            request,
+                            convertResponse(response, failure, request.steps().count()),
+                            waiting -> sendRequest(waiting, workClass, /* longPoll= */ true));
                       }
                     }));
     return result;
@@ -389,14 +467,14 @@ final class CascadeLevel {
 
   private void handleResults(
       StepOutbox outbox,
-      StepList steps,
-      WorkClass workClass,
-      PartitionResponse.StepResults results) {
+      PartitionRequest.ApplySteps request,
+      PartitionResponse.StepResults results,
+      Consumer<StepOutbox> poller) {
     int partitionId = outbox.partitionId;
-    var waitingSteps = new StepOutbox(partitionId);
+    StepOutbox waitingSteps = null;
     outbox.entries.getFirst().getHandle().addRowCount(results.rowCount());
     int index = 0;
-    for (Step step : steps.decodeSteps()) {
+    for (Step step : request.steps().decodeSteps()) {
       RangeProgress.Entry entry = outbox.entries.get(index);
       switch (results.statuses().get(index++)) {
         case DONE -> finishStep(entry, List.of());
@@ -404,6 +482,7 @@ final class CascadeLevel {
         case PENDING -> retryStep(partitionId, step, entry);
         case WAITING -> {
           if (!abandonIfInactive(entry)) {
+            waitingSteps = waitingSteps != null ? waitingSteps : new StepOutbox(partitionId);
             waitingSteps.addStep(step, entry);
           }
         }
@@ -411,8 +490,8 @@ final class CascadeLevel {
         case FAILED -> retryFailedStep(partitionId, step, entry, requireNonNull(results.failure()));
       }
     }
-    if (!waitingSteps.entries.isEmpty()) {
-      sendRequest(waitingSteps, workClass, /* longPoll= */ true);
+    if (waitingSteps != null) {
+      poller.accept(waitingSteps);
     }
     refillWindow();
   }

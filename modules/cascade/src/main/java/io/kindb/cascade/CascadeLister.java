@@ -30,7 +30,7 @@ public final class CascadeLister {
     var request = new PartitionRequest.ListTombstones();
     List<Promise<PartitionResponse.Tombstones>> responses =
         IntStream.rangeClosed(1, schema.getPartitionCount())
-            .mapToObj(partitionId -> gateway.router().sendOrRefuse(partitionId, request))
+            .mapToObj(partitionId -> gateway.router().sendBatchedOrRefuse(partitionId, request))
             .toList();
     return Promise.all(responses).map(pages -> describeCascades(gateway, pages));
   }

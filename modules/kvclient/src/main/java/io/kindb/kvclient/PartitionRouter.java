@@ -5,11 +5,12 @@ import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.FollowedTerms;
-import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
@@ -26,10 +27,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +45,7 @@ public final class PartitionRouter {
   /** A sender of more requests at once should use {@link #sendInBackground} if it can wait. */
   public static final int MAX_FOREGROUND_REQUEST_COUNT = 64;
 
+  private static final long BATCH_TIMEOUT_MILLIS = 1_000;
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
 
@@ -56,16 +57,15 @@ public final class PartitionRouter {
   private final Network network;
   private final ClusterView cluster;
   private final FollowedTerms followedTerms;
-  private final Map<WorkClass, BackgroundDispatcher> dispatchersByClass =
-      new EnumMap<>(WorkClass.class);
+  private final PriorityDispatcher requestDispatcher;
 
-  /**
-   * A receiver runs urgent steps first. In a shared window, they would wait for the answers to the
-   * other requests, which it runs last.
-   */
-  private final Map<WorkClass, BackgroundDispatcher> urgentDispatchersByClass =
-      new EnumMap<>(WorkClass.class);
+  /** Paces the frames of batched steps. Its delays exclude the work of the steps. */
+  private final PriorityDispatcher batchDispatcher;
 
+  /** Paces the work of the batched steps that this loop has received. */
+  private final PriorityDispatcher localDispatcher;
+
+  private final ClusterVersion clusterVersion;
   private final PingLimiter pingLimiter;
   private final NodeClocks nodeClocks;
   private final ParallelConfirmer parallelConfirmer;
@@ -77,6 +77,8 @@ public final class PartitionRouter {
 
   private final Int2ObjectMap<NodeActivity> activityByNodeId = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<ReadBatcher> batchersByNodeId = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<RequestBatcher> requestBatchersByNodeId =
+      new Int2ObjectOpenHashMap<>();
   private boolean sweepScheduled;
   private long requestCount;
 
@@ -88,6 +90,10 @@ public final class PartitionRouter {
     this.loop = loop;
     cancellableWaits = new CancellableWaits(loop);
     this.cluster = cluster;
+    clusterVersion = runtime.getClusterVersion();
+    requestDispatcher = new PriorityDispatcher(loop);
+    batchDispatcher = new PriorityDispatcher(loop);
+    localDispatcher = new PriorityDispatcher(loop);
     nodeClocks = new NodeClocks(loop);
     forwardedRows = new ForwardedRows(loop, this);
     pingLimiter = new PingLimiter(this::getPeerCount);
@@ -132,9 +138,71 @@ public final class PartitionRouter {
       int partitionId, WorkPriority priority, Supplier<BackgroundRequest> sender) {
     PartitionRoute route = getRoute(partitionId);
     int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
-    (CascadePriority.isUrgent(priority) ? urgentDispatchersByClass : dispatchersByClass)
-        .computeIfAbsent(priority.workClass(), this::createDispatcher)
-        .submitRequest(nodeId, priority, sender);
+    requestDispatcher.submitRequest(nodeId, priority, sender);
+  }
+
+  /** As {@link #findBatchNodeId}, for {@link #sendInBatch}. */
+  public int findRequestBatchNodeId(int partitionId) {
+    return clusterVersion.isActive(ClusterFeature.REQUEST_BATCHES)
+        ? findBatchNodeId(partitionId)
+        : Network.NO_NODE;
+  }
+
+  /**
+   * Sends {@code request} once, in one call with the other batched requests of this turn to {@code
+   * nodeId}. The response arrives with the last of theirs. Yields nothing if the node does not lead
+   * the partition or the call fails, whether or not the request has run. The partition sees its own
+   * node as the source.
+   */
+  @SuppressWarnings("unchecked")
+  public <R extends PartitionResponse> Promise<Optional<R>> sendInBatch(
+      int nodeId,
+      int partitionId,
+      PartitionRequest<R> request,
+      WorkClass workClass,
+      long timeoutMillis) {
+    requestCount++;
+    Promise<?> response =
+        getRequestBatcher(nodeId)
+            .addRequest(
+                new PartitionRequest.Envelope(partitionId, request, workClass), timeoutMillis);
+    return (Promise<Optional<R>>) response;
+  }
+
+  /**
+   * As {@link #sendOrRefuse}, for one of many idempotent requests that the caller awaits together.
+   * Those of this turn share one call for each node, and one without a response is repeated alone.
+   */
+  public <R extends PartitionResponse> Promise<R> sendBatchedOrRefuse(
+      int partitionId, PartitionRequest<R> request) {
+    int nodeId = findRequestBatchNodeId(partitionId);
+    if (nodeId == Network.NO_NODE) {
+      return sendOrRefuse(partitionId, request);
+    }
+    return sendInBatch(nodeId, partitionId, request, WorkClass.FOREGROUND, BATCH_TIMEOUT_MILLIS)
+        .then(
+            response ->
+                response.map(Promise::of).orElseGet(() -> sendOrRefuse(partitionId, request)));
+  }
+
+  /**
+   * Calls {@code sender} when the link's window has capacity. It calls {@link #sendInBatch} for
+   * {@code nodeId}, and returns the cost of transferring and decoding its requests, in point reads.
+   */
+  public void submitBatch(int nodeId, WorkPriority priority, IntSupplier sender) {
+    batchDispatcher.submitRequest(
+        nodeId,
+        priority,
+        () -> {
+          RequestBatcher batcher = getRequestBatcher(nodeId);
+          batcher.sendBatch();
+          return new BackgroundRequest(sender.getAsInt(), batcher.sendProbe());
+        });
+  }
+
+  /** Calls {@code starter}, which starts work in a partition of this loop, within a window. */
+  public void submitLocalWork(WorkPriority priority, Supplier<BackgroundRequest> starter) {
+    localDispatcher.submitRequest(network.getLocalNodeId(), priority, starter);
   }
 
   /** Sends {@code request}, whose work is {@code cost} point reads, when its window has room. */
@@ -160,10 +228,6 @@ public final class PartitionRouter {
   /** Returns how many nodes this loop has addressed. Traffic to all of them is spread by it. */
   public int getPeerCount() {
     return activityByNodeId.size();
-  }
-
-  private BackgroundDispatcher createDispatcher(WorkClass workClass) {
-    return new BackgroundDispatcher(loop, WindowSettings.forClass(workClass));
   }
 
   private <R extends PartitionResponse> Promise<R> sendOnRoute(
@@ -459,6 +523,11 @@ public final class PartitionRouter {
       batchersByNodeId.put(nodeId, batcher);
     }
     return batcher;
+  }
+
+  private RequestBatcher getRequestBatcher(int nodeId) {
+    return requestBatchersByNodeId.computeIfAbsent(
+        nodeId, _ -> new RequestBatcher(loop, nodeId, getActivity(nodeId)));
   }
 
   private NodeActivity getActivity(int nodeId) {

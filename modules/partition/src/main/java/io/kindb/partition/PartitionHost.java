@@ -9,6 +9,7 @@ import io.kindb.partition.leader.cascade.CascadeContext;
 import io.kindb.partition.leader.cascade.CascadeExecutor;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.DeleteBudget;
+import io.kindb.partition.leader.cascade.PacedStepBudget;
 import io.kindb.partition.leader.cascade.StaleEntryCollector;
 import io.kindb.partition.leader.cascade.StaleEntryQueue;
 import io.kindb.partition.leader.cascade.TombstoneBudget;
@@ -29,6 +30,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.RequestBatch;
 import io.kindb.partition.protocol.TermQuery;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.HistoryBudget;
@@ -144,6 +146,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new CascadeLockWaits(loop::getMonotonicMillis),
             services.deleteBudget,
             new TombstoneBudget(loop, loopThresholds),
+            new PacedStepBudget(loopThresholds),
             new StaleEntryCollector(loop, services.cascadeExecutor, this::listStaleEntryQueues));
     commits =
         new CommitContext(
@@ -162,6 +165,10 @@ public final class PartitionHost implements StateMachine.Factory {
     holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
     rowForwarder = new RowForwarder(loop, runtime.getNetwork(), followedTerms, this::handleBatch);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
+    loop.getMessenger()
+        .serve(
+            RequestBatch.SERVICE,
+            new RequestBatchHandler(loop.getMessenger(), runtime.getNetwork()));
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
     loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
     loop.getMessenger()

@@ -115,6 +115,7 @@ class CascadeStepTest extends PartitionTestBase {
             /* width= */ 1,
             /* tombstoneWidth= */ 1,
             /* longPoll= */ true,
-            /* lockWaitMillis= */ 0));
+            /* lockWaitMillis= */ 0,
+            /* paced= */ false));
   }
 }

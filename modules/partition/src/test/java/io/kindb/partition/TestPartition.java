@@ -30,6 +30,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkPriority;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
@@ -38,6 +39,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -313,6 +315,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   @Override
   public long getMinBudgetBytes() {
     return Long.MAX_VALUE;
+  }
+
+  @Override
+  public void submitLocalSteps(WorkPriority priority, Supplier<StartedSteps> starter) {
+    throw new UnsupportedOperationException("no test of one partition sends paced steps");
   }
 
   @Override

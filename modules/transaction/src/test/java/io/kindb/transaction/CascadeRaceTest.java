@@ -226,7 +226,8 @@ class CascadeRaceTest extends IntegrityTestBase {
             request.width(),
             request.tombstoneWidth(),
             request.longPoll(),
-            /* lockWaitMillis= */ 0);
+            /* lockWaitMillis= */ 0,
+            /* paced= */ false);
     var results =
         (PartitionResponse.StepResults)
             await(otherClient.gateway.router().send(envelope.partitionId(), doubledRequest));

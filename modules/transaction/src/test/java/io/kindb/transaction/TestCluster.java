@@ -27,6 +27,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkPriority;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -220,6 +222,11 @@ final class TestCluster {
   private CascadeExecutor createDriver(Gateway gateway) {
     var driver = new CascadeDriver(gateway);
     return new CascadeExecutor() {
+      @Override
+      public void submitLocalSteps(WorkPriority priority, Supplier<StartedSteps> starter) {
+        driver.submitLocalSteps(priority, starter);
+      }
+
       @Override
       public void driveTombstone(TombstoneHandle handle) {
         driver.driveTombstone(handleDecorator.apply(handle));

@@ -17,7 +17,18 @@ public final class CascadePriority {
   /** A level of this width has half of {@link #MAX_DEADLINE_MILLIS}. */
   private static final long HALF_DEADLINE_WIDTH = 12_000;
 
+  private static final int WIDTH_PER_LINGER_MILLI = 4_000;
+  private static final int MAX_LINGER_MILLIS = 50;
+
   private CascadePriority() {}
+
+  /**
+   * Returns how long the sender, and then the recipient, collects the steps of a level. It is
+   * proportional to {@code width}, so the depth of a tree does not multiply it.
+   */
+  public static long computeLingerMillis(int width) {
+    return Math.min(MAX_LINGER_MILLIS, width / WIDTH_PER_LINGER_MILLI);
+  }
 
   public static boolean isLarge(long width) {
     return width >= MIN_LARGE_WIDTH;

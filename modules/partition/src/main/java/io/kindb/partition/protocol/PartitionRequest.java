@@ -386,6 +386,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * @param tombstoneWidth the estimated number of those steps that can create a tombstone
    * @param longPoll whether the response waits for the steps that are {@code WAITING}
    * @param lockWaitMillis the total time for which the cascade has waited for row locks so far
+   * @param paced whether no window of the sender covers the steps. The recipient then collects and
+   *     paces them, or responds with {@code Overloaded}
    */
   @Tag(12)
   record ApplySteps(
@@ -396,7 +398,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       int width,
       int tombstoneWidth,
       boolean longPoll,
-      @Since(4) long lockWaitMillis)
+      @Since(4) long lockWaitMillis,
+      @Since(6) boolean paced)
       implements PartitionRequest<PartitionResponse.StepResponse> {
     private static final long WAIT_MILLIS_PER_DEPTH = 4;
     private static final long MAX_EXTRA_WAIT_MILLIS = 20_000;

@@ -111,9 +111,12 @@ public sealed interface PartitionResponse {
       long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes)
       implements RowsResult {}
 
-  /** The read needs the disk, and too many others wait for it. The router sends it again. */
+  /**
+   * The read needs the disk, and too many others wait for it; the router sends it again. Or the
+   * memory for paced steps is full.
+   */
   @Tag(71)
-  record Overloaded() implements ReadResponse, LockResponse {}
+  record Overloaded() implements ReadResponse, LockResponse, StepResponse {}
 
   /** The first result of a read needs a {@code maxBytes} of at least {@code requiredBytes}. */
   @Tag(70)

@@ -21,6 +21,10 @@ public record StepList(int count, byte[] encodedSteps) {
       count++;
     }
 
+    public int getSizeBytes() {
+      return writer.getSize();
+    }
+
     public StepList build() {
       return new StepList(count, writer.toByteArray());
     }

@@ -141,13 +141,17 @@ public final class ClusterRun {
 
   private static CascadeThresholds drawThresholds(Choices choices) {
     CascadeThresholds defaults = CascadeThresholds.DEFAULT;
+    int maxLocalCost = choices.drawNumber(3, 12, defaults.maxLocalCost(), defaults.maxLocalCost());
+    int minSubtreeRowCount = choices.drawNumber(1, 8, defaults.minSubtreeRowCount());
+    int maxPointRemovalCount = choices.drawNumber(1, 8, defaults.maxPointRemovalCount());
     return new CascadeThresholds(
-        choices.drawNumber(3, 12, defaults.maxLocalCost(), defaults.maxLocalCost()),
-        choices.drawNumber(1, 8, defaults.minSubtreeRowCount()),
-        choices.drawNumber(1, 8, defaults.maxPointRemovalCount()),
+        maxLocalCost,
+        minSubtreeRowCount,
+        maxPointRemovalCount,
         choices.drawNumber(1, 8 << 10, (int) defaults.memoryLimitBytes()),
         choices.drawNumber(1, 2, defaults.minDetachedDepth()),
-        /* minDetachedRowsPerPartition= */ 0);
+        /* minDetachedRowsPerPartition= */ 0,
+        /* minBatchedWidth= */ Math.min(maxPointRemovalCount, defaults.minBatchedWidth()));
   }
 
   private void createTables() {

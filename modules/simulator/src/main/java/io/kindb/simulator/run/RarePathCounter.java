@@ -91,6 +91,7 @@ final class RarePathCounter implements CallObserver {
 
   private void observeSteps(
       int partitionId, StepRoute route, PartitionRequest.ApplySteps request, Promise<?> response) {
+    countIf(request.paced(), "path: cascade steps in a batch of requests");
     var keys = new ArrayList<StepKey>();
     for (Step step : request.steps().decodeSteps()) {
       keys.add(

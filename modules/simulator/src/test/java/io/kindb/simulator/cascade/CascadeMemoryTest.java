@@ -35,7 +35,8 @@ class CascadeMemoryTest {
           CascadeThresholds.DEFAULT.maxPointRemovalCount(),
           CascadeThresholds.DEFAULT.memoryLimitBytes(),
           /* minDetachedDepth= */ Integer.MAX_VALUE,
-          /* minDetachedRowsPerPartition= */ 0);
+          /* minDetachedRowsPerPartition= */ 0,
+          CascadeThresholds.DEFAULT.minBatchedWidth());
 
   private SimulatedCluster cluster;
   private Simulation simulation;

@@ -9,6 +9,7 @@ import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.RequestBatch;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PreparedContent;
 import io.kindb.replication.raft.RaftMessage;
@@ -46,6 +47,8 @@ class MessageCodecFuzzTest {
         new Format<>(PartitionRequest.Envelope.class),
         new Format<>(MergedScan.class),
         new Format<>(MergedScan.Answer.class),
+        new Format<>(RequestBatch.class),
+        new Format<>(RequestBatch.Answers.class),
         new Format<>(ReadBatch.class),
         new Format<>(ReadBatch.Answers.class),
         new Format<>(PartitionResponse.class),

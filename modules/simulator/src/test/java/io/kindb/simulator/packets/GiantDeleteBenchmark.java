@@ -4,6 +4,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
+import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 
 /**
@@ -19,14 +20,17 @@ final class GiantDeleteBenchmark {
   private static final int TASK_COUNT = 80_000 * NODE_COUNT / 48;
   private static final int COMMENT_COUNT = 374_000 * NODE_COUNT / 48;
   private static final int ROWS_PER_INSERT = 20_000;
+  private static final long MEMORY_BUDGET_BYTES = 1L << 30;
   private static final int WARMUP_MILLIS = 1_200;
   private static final int STEADY_MILLIS = 400;
+  private static final int CLEANUP_MILLIS = 2_000;
 
   private GiantDeleteBenchmark() {}
 
   static void main(String[] arguments) {
     var cluster = SimulatedCluster.startWithLoops(1, NODE_COUNT, 4_096 * NODE_COUNT / 48, 3);
     Simulation simulation = cluster.getSimulation();
+    setMemoryBudget(cluster);
     SimulatedConnection connection = cluster.connect(0);
     var traffic = new MixTraffic(cluster, new TrackerTables(connection, new SplittableRandom(1)));
     insertWorkspace(connection);
@@ -34,15 +38,43 @@ final class GiantDeleteBenchmark {
     simulation.runFor(40_000);
     int rate = Integer.parseInt(arguments[1]);
     traffic.run(rate, WARMUP_MILLIS);
+    var counter = new CascadeCounter(cluster);
     System.out.println("Before: " + traffic.run(rate, STEADY_MILLIS));
+    System.out.printf("In %d ms: %s%n", STEADY_MILLIS, counter.takeCounts());
     long startMillis = simulation.getNowMillis();
+    long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     Promise<?> delete =
         connection
             .execute("DELETE FROM workspaces WHERE id = " + FIRST_ID)
             .map(result -> result.requireSuccess());
+    if (Boolean.getBoolean("timeline")) {
+      while (!delete.isDone()) {
+        traffic.run(rate, 100);
+        System.out.println(simulation.getNowMillis() - startMillis + " " + counter.takeCounts());
+      }
+    }
     System.out.println("During: " + traffic.runUntil(rate, delete::isDone));
     delete.getValue();
-    System.out.printf("Complete after %d ms%n", simulation.getNowMillis() - startMillis);
+    System.out.printf(
+        "Complete after %d ms: %s%n",
+        simulation.getNowMillis() - startMillis, counter.takeCounts());
+    simulation.runFor(CLEANUP_MILLIS);
+    System.out.printf("In the next %d ms: %s%n", CLEANUP_MILLIS, counter.takeCounts());
+    System.out.printf(
+        "CPU time of the simulator: %d ms%n",
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos)
+            / 1_000_000);
+  }
+
+  /** The windows of a cascade depend on the budget, which a node reads at its start. */
+  private static void setMemoryBudget(SimulatedCluster cluster) {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      cluster.getMachine(index).setMemoryBudgetBytes(MEMORY_BUDGET_BYTES);
+      cluster.killNode(index);
+      cluster.startNode(index);
+    }
+    cluster.waitUntilReady();
+    cluster.getSimulation().runFor(20_000);
   }
 
   private static void insertWorkspace(SimulatedConnection connection) {

@@ -9,4 +9,5 @@ public record CascadeContext(
     CascadeLockWaits lockWaits,
     DeleteBudget deleteBudget,
     TombstoneBudget tombstoneBudget,
+    PacedStepBudget pacedStepBudget,
     StaleEntryCollector staleEntryCollector) {}

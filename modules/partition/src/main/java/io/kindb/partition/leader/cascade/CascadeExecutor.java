@@ -7,11 +7,18 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkPriority;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Does the part of cascades that involves other partitions. */
 public interface CascadeExecutor {
+  /** Steps of a local partition, of {@code cost} point reads, that have just been started. */
+  record StartedSteps(int cost, Promise<Unit> applied) {}
+
+  /** Calls {@code starter} when the loop's window for batched steps has capacity. */
+  void submitLocalSteps(WorkPriority priority, Supplier<StartedSteps> starter);
 
   /** Starts the work of a tombstone, after the call has returned. */
   void driveTombstone(TombstoneHandle handle);

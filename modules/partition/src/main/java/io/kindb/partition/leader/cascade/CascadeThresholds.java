@@ -1,5 +1,7 @@
 package io.kindb.partition.leader.cascade;
 
+import io.kindb.partition.protocol.CascadePriority;
+
 /**
  * The sizes at which a cascade changes its method. They affect no result. The simulator draws small
  * values, so that a few rows reach every method.
@@ -15,6 +17,8 @@ package io.kindb.partition.leader.cascade;
  * @param minDetachedDepth from this depth on, no step waits for the tombstone that it creates
  * @param minDetachedRowsPerPartition but only if its level has this many for each partition, since
  *     the completion then needs all partitions
+ * @param minBatchedWidth from this width on, a level sends its small requests in one call for each
+ *     node
  */
 public record CascadeThresholds(
     int maxLocalCost,
@@ -22,9 +26,10 @@ public record CascadeThresholds(
     int maxPointRemovalCount,
     long memoryLimitBytes,
     int minDetachedDepth,
-    int minDetachedRowsPerPartition) {
+    int minDetachedRowsPerPartition,
+    int minBatchedWidth) {
   public static final CascadeThresholds DEFAULT =
-      new CascadeThresholds(512, 1_024, 4_096, 256L << 20, 8, 1);
+      new CascadeThresholds(512, 1_024, 4_096, 256L << 20, 8, 1, CascadePriority.MIN_LARGE_WIDTH);
 
   private static final int RESERVE_DIVISOR = 32;
 
@@ -36,7 +41,8 @@ public record CascadeThresholds(
         maxPointRemovalCount,
         Math.min(memoryLimitBytes, maxBytes),
         minDetachedDepth,
-        minDetachedRowsPerPartition);
+        minDetachedRowsPerPartition,
+        minBatchedWidth);
   }
 
   /** Returns whether the {@code width} tombstones at {@code depth} are to be detached. */

@@ -9,6 +9,7 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One step at its row, with the result of its evaluation. */
 final class RowStep {
@@ -26,6 +27,9 @@ final class RowStep {
 
   /** The entries that were read for each range of the tombstone that the step creates. */
   List<EntryPage> firstPages = List.of();
+
+  /** Runs once, when the step has finished or begun to wait. */
+  @Nullable Runnable resultListener;
 
   private final int index;
 
@@ -95,6 +99,7 @@ final class RowStep {
   /** Reports that the step waits for a lock, or for its row's descendants. */
   void markWaiting() {
     run.markWaiting(index);
+    notifyListener();
   }
 
   /** Reports that {@code cascade} may still have work below the row when the step finishes. */
@@ -105,5 +110,22 @@ final class RowStep {
 
   void finish(long rowCount) {
     run.finishStep(index, status, rowCount);
+    notifyListener();
+  }
+
+  /** Returns whether the step's request has been answered, so that its sender repeats the step. */
+  boolean abandonIfAnswered() {
+    if (run.response.isDone()) {
+      notifyListener();
+    }
+    return run.response.isDone();
+  }
+
+  private void notifyListener() {
+    Runnable listener = resultListener;
+    resultListener = null;
+    if (listener != null) {
+      listener.run();
+    }
   }
 }

@@ -157,6 +157,7 @@ final class StepBatch {
     if (fence.findRefusal(new FenceTag(firstRequest.catalogVersion(), true)) != null) {
       pending.release();
       steps.forEach(step -> step.run.respond());
+      steps.forEach(RowStep::abandonIfAnswered);
       applied.complete(Unit.VALUE);
       return;
     }

@@ -33,7 +33,7 @@ public final class StepHandler {
 
   private static final long STALLED_STEP_DELAY_MILLIS = 500;
 
-  private record QueueId(TransactionId cascadeId, long catalogVersion, int depth) {}
+  private record QueueId(TransactionId cascadeId, long catalogVersion, int depth, boolean paced) {}
 
   private final Leadership leadership;
   private final CascadeContext context;
@@ -73,13 +73,27 @@ public final class StepHandler {
     if (refusal != null || schema == null) {
       return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());
     }
+    if (request.paced() && !context.pacedStepBudget().tryReserveMemory(request)) {
+      return Promise.of(new PartitionResponse.Overloaded());
+    }
     var run = new StepRun(request, schema);
+    if (request.paced()) {
+      run.response.onValue(_ -> context.pacedStepBudget().releaseMemory(request));
+    }
     context.lockWaits().recordWait(request.cascade().id(), request.lockWaitMillis());
-    var id = new QueueId(request.cascade().id(), request.catalogVersion(), request.depth());
+    var id =
+        new QueueId(
+            request.cascade().id(), request.catalogVersion(), request.depth(), request.paced());
     ArrayDeque<StepRun> queue = queuesById.computeIfAbsent(id, _ -> new ArrayDeque<>(2));
     queue.add(run);
     if (queue.size() == 1) {
-      submitQueue(id, queue);
+      long lingerMillis =
+          request.paced() ? CascadePriority.computeLingerMillis(request.width()) : 0;
+      if (lingerMillis == 0) {
+        submitQueue(id, queue);
+      } else {
+        leadership.context.loop().schedule(lingerMillis, () -> submitQueue(id, queue));
+      }
     }
     // A queue that more urgent work starves would keep every repetition of its requests.
     while (queue.size() > 1 && queue.getFirst().response.isDone()) {
@@ -87,7 +101,8 @@ public final class StepHandler {
     }
     long pollMillis = POLL_MILLIS + request.getExtraWaitMillis();
     EventLoop.Timer timer = leadership.context.loop().schedule(pollMillis, run::respond);
-    return run.response.andFinally(timer::cancel);
+    run.response.onValue(_ -> timer.cancel());
+    return run.response;
   }
 
   public void resumePausedTasks() {
@@ -130,29 +145,62 @@ public final class StepHandler {
   }
 
   private void submitQueue(QueueId id, ArrayDeque<StepRun> queue) {
-    submitTask(queue.getFirst().request, () -> startBatch(id, queue));
+    PartitionRequest.ApplySteps request = queue.getFirst().request;
+    if (id.paced) {
+      context
+          .executor()
+          .submitLocalSteps(
+              leadership.computePriority(
+                  id.cascadeId, Math.max(request.width(), CascadePriority.MIN_LARGE_WIDTH)),
+              () -> startPacedBatch(id, queue));
+    } else {
+      submitTask(request, () -> leadership.isActive() ? startSteps(takeBatch(id, queue)) : 0);
+    }
   }
 
-  /** Chooses its steps only when it runs. Returns their cost. */
-  private int startBatch(QueueId id, ArrayDeque<StepRun> queue) {
-    if (!leadership.isActive()) {
-      return 0;
+  /** The steps occupy the window until each is applied, or waits for a lock or for descendants. */
+  private CascadeExecutor.StartedSteps startPacedBatch(QueueId id, ArrayDeque<StepRun> queue) {
+    var steps = new ArrayList<RowStep>();
+    if (leadership.isActive()) {
+      leadership.runGuarded(() -> steps.addAll(takeBatch(id, queue)));
     }
+    if (steps.isEmpty()) {
+      return new CascadeExecutor.StartedSteps(0, Promise.done());
+    }
+    var applied = new Promise<Unit>();
+    int[] unfinishedCount = {steps.size()};
+    Runnable listener =
+        () -> {
+          if (--unfinishedCount[0] == 0) {
+            applied.complete(Unit.VALUE);
+          }
+        };
+    int cost = 0;
+    for (RowStep step : steps) {
+      step.resultListener = listener;
+      cost += step.getCost();
+    }
+    submitSteps(steps);
+    return new CascadeExecutor.StartedSteps(cost, applied);
+  }
+
+  /** Chooses the steps as late as possible, and submits the remainder of {@code queue} again. */
+  private List<RowStep> takeBatch(QueueId id, ArrayDeque<StepRun> queue) {
     List<RowStep> steps = takeSteps(queue);
     if (queue.isEmpty()) {
       queuesById.remove(id);
     } else {
       submitQueue(id, queue);
     }
-    return startSteps(steps);
+    return steps;
   }
 
   /** The sender repeats the steps of a request that has been answered. */
-  private void submitRemainder(List<RowStep> steps) {
+  private void submitSteps(List<RowStep> steps) {
     submitTask(
         steps.getFirst().run.request,
         () -> {
-          steps.removeIf(step -> step.run.response.isDone());
+          steps.removeIf(RowStep::abandonIfAnswered);
           return leadership.isActive() ? startSteps(steps) : 0;
         });
   }
@@ -184,8 +232,7 @@ public final class StepHandler {
   /** Returns the cost of the batch. */
   private int runBatch(List<RowStep> steps) {
     var batch =
-        new StepBatch(
-            leadership, context, fence, tombstones, nulledRows, steps, this::submitRemainder);
+        new StepBatch(leadership, context, fence, tombstones, nulledRows, steps, this::submitSteps);
     Promise<Unit> applied = batch.start();
     Runnable markStalled =
         () -> {
