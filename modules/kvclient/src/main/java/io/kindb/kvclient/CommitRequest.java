@@ -3,6 +3,7 @@ package io.kindb.kvclient;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.DeleteIntent;
+import io.kindb.partition.protocol.DeletePage.Change;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.protocol.TransactionId;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +130,30 @@ public final class CommitRequest {
   /** Returns the size of the index entries that the transaction adds or removes. */
   public long getEntryBytes() {
     return entryBytes;
+  }
+
+  /** Returns at least the size of the rows, keys and events in the largest prepare. */
+  public long estimateMaxPrepareBytes() {
+    long maxBytes = 0;
+    for (Participant participant : participants.values()) {
+      DeleteIntent intent = findDeleteIntent(participant.partitionId());
+      // The other keys of the intent are among those of the conditions.
+      long byteCount =
+          2 * sumBytes(participant.conditions(), condition -> condition.key().length)
+              + sumBytes(
+                  participant.writes(),
+                  write -> write instanceof Write.PutRow put ? put.payload().length : 0)
+              + sumBytes(listEvents(participant.partitionId()), RowEvent::computeSizeBytes)
+              + (intent == null ? 0 : sumBytes(intent.references(), Change::computeSizeBytes));
+      maxBytes = Math.max(maxBytes, byteCount);
+    }
+    return maxBytes;
+  }
+
+  private static <T> long sumBytes(List<T> items, ToLongFunction<T> sizeFunction) {
+    return items instanceof EncodedList<T> encoded
+        ? encoded.getEncodedBytes()
+        : items.stream().mapToLong(sizeFunction).sum();
   }
 
   public void forEachWrite(Consumer<Write> consumer) {

@@ -3,8 +3,11 @@ package io.kindb.kvclient;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Divides a pass over a large transaction among the turns of its event loop. In one task it would
@@ -20,7 +23,7 @@ public final class Slices {
    * Passes {@code items} to {@code action} in order, one slice in each turn. A list of one slice is
    * done on return. The list must not change meanwhile.
    */
-  public static <T> Promise<Unit> forEach(EventLoop loop, List<T> items, Consumer<T> action) {
+  public static <T> Promise<Unit> forEach(EventLoop loop, Collection<T> items, Consumer<T> action) {
     if (items.size() <= SLICE_SIZE) {
       try {
         items.forEach(action);
@@ -29,17 +32,37 @@ public final class Slices {
         return Promise.failed(exception);
       }
     }
-    int[] nextIndex = {0};
+    Iterator<T> remaining = items.iterator();
     return Promise.repeatWhile(
         () ->
             awaitNextIteration(loop)
                 .map(
                     _ -> {
-                      int startIndex = nextIndex[0];
-                      nextIndex[0] = Math.min(items.size(), startIndex + SLICE_SIZE);
-                      items.subList(startIndex, nextIndex[0]).forEach(action);
-                      return nextIndex[0] < items.size();
+                      for (int count = 0; count < SLICE_SIZE && remaining.hasNext(); count++) {
+                        action.accept(remaining.next());
+                      }
+                      return remaining.hasNext();
                     }));
+  }
+
+  /**
+   * Passes {@code items} to {@code action} in batches of {@code batchSize}, each after the end of
+   * the previous one and in a later turn. The list must not change meanwhile.
+   */
+  public static <T> Promise<Unit> forEachBatch(
+      EventLoop loop, List<T> items, int batchSize, Function<List<T>, Promise<Unit>> action) {
+    if (items.size() <= batchSize) {
+      return items.isEmpty() ? Promise.done() : Promise.start(() -> action.apply(items));
+    }
+    int[] nextIndex = {0};
+    return Promise.repeatWhile(
+        () -> {
+          int startIndex = nextIndex[0];
+          nextIndex[0] = Math.min(items.size(), startIndex + batchSize);
+          return awaitNextIteration(loop)
+              .then(_ -> action.apply(items.subList(startIndex, nextIndex[0])))
+              .map(_ -> nextIndex[0] < items.size());
+        });
   }
 
   /** Completes after the loop has polled for I/O. */

@@ -35,6 +35,10 @@ public final class EncodedList<T> extends AbstractList<T> implements RandomAcces
     return size;
   }
 
+  public int getEncodedBytes() {
+    return content.getSize();
+  }
+
   @Override
   public T get(int index) {
     int offset = offsets[Objects.checkIndex(index, size)];

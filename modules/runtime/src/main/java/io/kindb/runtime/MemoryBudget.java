@@ -47,6 +47,7 @@ public final class MemoryBudget {
   private long partialInputBytes;
   private volatile boolean isSmallReserveLow;
   private volatile boolean isUnderPressure;
+  private volatile Runnable youngCollector = () -> {};
 
   public MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -74,6 +75,18 @@ public final class MemoryBudget {
 
   public ConnectionRegistry getConnections() {
     return connections;
+  }
+
+  public void setYoungCollector(Runnable collector) {
+    youngCollector = collector;
+  }
+
+  /**
+   * Declares that tens of megabytes of new objects will stay live. A collection soon keeps the next
+   * ones from adding to one long pause.
+   */
+  public void requestYoungCollection() {
+    youngCollector.run();
   }
 
   public long getCapacityBytes() {

@@ -16,7 +16,6 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.RowLockMode;
-import io.kindb.transaction.buffer.TransactionSize;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -257,10 +256,11 @@ class TransactionBlockTest extends IntegrityTestBase {
   @Test
   void statementOverSizeLimitChangesNothing() {
     startTracker();
-    client.expectError(
-        PROGRAM_LIMIT_EXCEEDED,
-        insertRows(
-            "users", TransactionSize.MAX_ROW_COUNT + 1, number -> new Integer[] {10 + number}));
+    cluster
+        .addClient(/* memoryBudgetBytes= */ 256 << 20)
+        .expectError(
+            PROGRAM_LIMIT_EXCEEDED,
+            insertRows("users", 300_001, number -> new Integer[] {10 + number}));
     assertThat(selectAll("users")).hasSize(1);
   }
 

@@ -37,6 +37,9 @@ final class HeldLockSet {
     }
   }
 
+  /** Clearing the maps takes time for their capacity, so fewer locks are removed one by one. */
+  private static final int MIN_CLEARED_LOCK_COUNT = 1_024;
+
   /** In the order of their numbers. */
   private final List<Lock> locks = new ArrayList<>();
 
@@ -110,6 +113,10 @@ final class HeldLockSet {
 
   /** Removes the locks from {@code startNumber} on, and returns their partitions. */
   IntSet removeLocks(long startNumber) {
+    if (locks.size() >= MIN_CLEARED_LOCK_COUNT
+        && locks.getFirst().request.number() >= startNumber) {
+      return removeAllLocks();
+    }
     var partitionIds = new IntLinkedOpenHashSet(2);
     while (!locks.isEmpty() && locks.getLast().request.number() >= startNumber) {
       Lock lock = locks.removeLast();
@@ -129,25 +136,37 @@ final class HeldLockSet {
     return partitionIds;
   }
 
-  /**
-   * Changes the write locks from {@code startNumber} on to their read modes, unless their key
-   * satisfies {@code isWritten}. Returns the changed requests.
-   */
-  List<LockRequest> downgradeLocks(long startNumber, Predicate<byte[]> isWritten) {
-    var requests = new ArrayList<LockRequest>(0);
+  private IntSet removeAllLocks() {
+    var partitionIds = new IntLinkedOpenHashSet(tokensByPartitionId.keySet());
+    locks.clear();
+    lastLocksByKey.clear();
+    tokensByPartitionId.clear();
+    lockCountsByPartitionId.clear();
+    readLockCount = 0;
+    readLockKeyBytes = 0;
+    return partitionIds;
+  }
+
+  /** Returns the write locks from {@code startNumber} on, from the newest. */
+  List<Lock> listWriteLocks(long startNumber) {
+    var writeLocks = new ArrayList<Lock>(0);
     for (Lock lock : locks.reversed()) {
-      LockRequest request = lock.request;
-      if (request.number() < startNumber) {
+      if (lock.request.number() < startNumber) {
         break;
       }
-      if (request.mode().getReadMode() != request.mode() && !isWritten.test(request.key())) {
-        lock.request =
-            new LockRequest(request.number(), request.key(), request.mode().getReadMode());
-        countReadLock(lock.request, 1);
-        requests.add(lock.request);
+      if (lock.request.mode().getReadMode() != lock.request.mode()) {
+        writeLocks.add(lock);
       }
     }
-    return requests;
+    return writeLocks;
+  }
+
+  /** Changes a write lock to its read mode, and returns the changed request. */
+  LockRequest downgradeLock(Lock lock) {
+    LockRequest request = lock.request;
+    lock.request = new LockRequest(request.number(), request.key(), request.mode().getReadMode());
+    countReadLock(lock.request, 1);
+    return lock.request;
   }
 
   /**

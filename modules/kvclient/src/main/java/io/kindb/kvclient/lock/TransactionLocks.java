@@ -180,16 +180,28 @@ public final class TransactionLocks implements LockRegistry.Member {
    * satisfies {@code isWritten}. An insert of such a key then fails or is skipped without a wait.
    */
   public Promise<Unit> downgradeLocks(LockContext context, long mark, Predicate<byte[]> isWritten) {
+    var requests = new ArrayList<LockRequest>(0);
     return runSerially(
         () ->
-            sendRequests(
-                context,
-                /* cancellationCheck= */ () -> {},
-                held.downgradeLocks(mark, isWritten),
-                /* probes= */ false,
-                (locks, response) ->
-                    held.checkToken(
-                        Keys.getPartitionId(locks.getFirst().key()), response.token())));
+            Slices.forEach(
+                    gateway.loop(),
+                    held.listWriteLocks(mark),
+                    lock -> {
+                      if (!closed && !isWritten.test(lock.request.key())) {
+                        requests.add(held.downgradeLock(lock));
+                      }
+                    })
+                .then(
+                    _ ->
+                        sendRequests(
+                            context,
+                            /* cancellationCheck= */ () -> {},
+                            closed ? List.of() : requests,
+                            /* probes= */ false,
+                            (locks, response) ->
+                                held.checkToken(
+                                    Keys.getPartitionId(locks.getFirst().key()),
+                                    response.token()))));
   }
 
   /** Releases the locks that were requested after {@code mark}. Never fails. */

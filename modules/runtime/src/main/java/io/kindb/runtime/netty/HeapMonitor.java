@@ -35,11 +35,13 @@ public final class HeapMonitor implements Heap, AutoCloseable {
           .toList();
   private final Semaphore collectionSignal = new Semaphore(0);
   private final NotificationListener listener = (_, _) -> collectionSignal.release();
+  private final YoungCollector youngCollector = new YoungCollector(collectors);
   private final HeapGovernor governor;
   private final Thread thread;
 
   public HeapMonitor(MemoryBudget budget) {
     governor = new HeapGovernor(this, budget);
+    budget.setYoungCollector(youngCollector::requestCollection);
     for (GarbageCollectorMXBean collector : collectors) {
       ((NotificationEmitter) collector).addNotificationListener(listener, null, null);
     }
@@ -79,6 +81,7 @@ public final class HeapMonitor implements Heap, AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    youngCollector.close();
     for (GarbageCollectorMXBean collector : collectors) {
       try {
         ((NotificationEmitter) collector).removeNotificationListener(listener);

@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -169,11 +170,23 @@ public final class RowReader {
             });
   }
 
-  /** Looks up all rows under {@code prefix}. More than the transaction size limit gives 54000. */
+  /** Looks up all rows under {@code prefix}. More than the node can hold give 54000. */
   public Promise<KeyMatches> matchPrefix(TableSchema table, IndexSchema index, byte[] prefix) {
-    return index.isUnique()
-        ? matchUniqueKey(table, index, prefix, List.of())
-        : matchAllPages(table, index, prefix);
+    return matchPrefix(table, index, prefix, _ -> {});
+  }
+
+  /** {@code rowCounter} gets the number of rows that each page adds, and may throw. */
+  public Promise<KeyMatches> matchPrefix(
+      TableSchema table, IndexSchema index, byte[] prefix, IntConsumer rowCounter) {
+    if (!index.isUnique()) {
+      return matchAllPages(table, index, prefix, rowCounter);
+    }
+    return matchUniqueKey(table, index, prefix, List.of())
+        .map(
+            matches -> {
+              rowCounter.accept(matches.rows.size());
+              return matches;
+            });
   }
 
   /**
@@ -183,7 +196,7 @@ public final class RowReader {
    */
   private Promise<KeyMatches> matchUniqueKey(
       TableSchema table, IndexSchema index, byte[] prefix, List<byte[]> staleEntryKeys) {
-    return matchAllPages(table, index, prefix)
+    return matchAllPages(table, index, prefix, _ -> {})
         .then(
             matches -> {
               var knownKeys = new TreeSet<byte[]>(Bytes.ORDER);
@@ -194,7 +207,8 @@ public final class RowReader {
             });
   }
 
-  private Promise<KeyMatches> matchAllPages(TableSchema table, IndexSchema index, byte[] prefix) {
+  private Promise<KeyMatches> matchAllPages(
+      TableSchema table, IndexSchema index, byte[] prefix, IntConsumer rowCounter) {
 
     return matchFirstPage(table, index, prefix)
         .then(
@@ -202,7 +216,9 @@ public final class RowReader {
                 Promise.repeatWhile(
                         () -> {
                           KeyRange range = matches.remainder;
-                          TransactionSize.checkRowCount(matches.entryKeys.size());
+                          TransactionSize.checkLookupSize(
+                              buffer.getLoop(), matches.entryKeys.size());
+                          rowCounter.accept(matches.rows.size() - matches.heldRowCount);
                           holdRows(matches);
                           return range == null
                               ? Promise.of(false)

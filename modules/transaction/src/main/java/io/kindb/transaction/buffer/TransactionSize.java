@@ -5,6 +5,7 @@ import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryAccount;
@@ -18,13 +19,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The size limits of one transaction, and the memory that it has reserved for its writes. */
 public final class TransactionSize {
-  /** The most rows that one transaction may write or lock, expanded cascades included. */
-  public static final int MAX_ROW_COUNT = 300_000;
+  /** The most rows, whatever the memory, whose commit ends within its timeouts. */
+  private static final int MAX_ROW_COUNT = 3_000_000;
 
   /** The most bytes of keys and encoded rows that one transaction may write. */
-  public static final long MAX_BYTE_COUNT = 128L << 20;
+  private static final long MAX_BYTE_COUNT = 1L << 30;
+
+  /** Keeps the request to one partition below the size limit of a message. */
+  private static final long MAX_PREPARE_BYTES = 240 << 20;
 
   private static final long HEAP_BYTES_PER_ROW = 400;
+
+  /**
+   * The locks and checks of a row take as much heap again. For this many rows that is left to the
+   * heap outside the share.
+   */
+  private static final int BASE_ROW_COUNT = 300_000;
+
+  /** Fewer new rows than this survive a young collection in a short pause. */
+  private static final int ROWS_PER_COLLECTION = 65_536;
+
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
 
   /** At the gateway and the leader together. The estimate for a row includes one lock. */
@@ -60,6 +74,7 @@ public final class TransactionSize {
   private @Nullable MemoryReservation reservation;
   private long heapBytes;
   private long lockCount;
+  private long collectedRowCount;
   private long heapBytesAtLastWait;
   private long largestBatchBytes;
   private boolean released;
@@ -73,11 +88,25 @@ public final class TransactionSize {
     this.account = account;
   }
 
-  /** Throws SQLSTATE 54000 if {@code rowCount} exceeds the limit. */
-  public static void checkRowCount(long rowCount) {
-    if (rowCount > MAX_ROW_COUNT) {
-      throw createLimitError("%d rows".formatted(MAX_ROW_COUNT));
+  /** Throws SQLSTATE 54000 unless a check on {@code loop} may hold {@code keyCount} keys. */
+  public static void checkLookupSize(EventLoop loop, long keyCount) {
+    if (keyCount > BASE_ROW_COUNT) {
+      long limitBytes = loop.getMemoryBudget().getShareBytes(MemoryClass.WRITE_BUFFERS);
+      if (estimateRowBytes(keyCount) > limitBytes) {
+        throw MemoryRefusals.createWriteLimitError(limitBytes);
+      }
     }
+  }
+
+  /** Throws SQLSTATE 54000 if {@code request} is too large for one of its partitions. */
+  public static void checkPrepareSizes(CommitRequest request) {
+    if (request.estimateMaxPrepareBytes() > MAX_PREPARE_BYTES) {
+      throw createLimitError("%d bytes in one partition".formatted(MAX_PREPARE_BYTES));
+    }
+  }
+
+  private static long estimateRowBytes(long rowCount) {
+    return (rowCount + Math.max(0, rowCount - BASE_ROW_COUNT)) * HEAP_BYTES_PER_ROW;
   }
 
   /** Returns the heap of a decoded row, beyond what a write of {@code payload} itself counts. */
@@ -96,13 +125,19 @@ public final class TransactionSize {
    * @param entryBytes the encoded size of the index entries that it commits
    */
   void reserve(long rowCount, long byteCount, long otherHeapBytes, long entryBytes) {
-    checkRowCount(rowCount);
+    if (rowCount > MAX_ROW_COUNT) {
+      throw createLimitError("%d rows".formatted(MAX_ROW_COUNT));
+    }
+    if (rowCount >= collectedRowCount + ROWS_PER_COLLECTION) {
+      collectedRowCount = rowCount;
+      loop.getMemoryBudget().requestYoungCollection();
+    }
     if (byteCount > MAX_BYTE_COUNT) {
       throw createLimitError("%d bytes".formatted(MAX_BYTE_COUNT));
     }
     long entryHeapBytes = entryBytes * HEAP_BYTES_PER_ENCODED_BYTE;
     heapBytes =
-        rowCount * HEAP_BYTES_PER_ROW
+        estimateRowBytes(rowCount)
             + byteCount * HEAP_BYTES_PER_ENCODED_BYTE
             + otherHeapBytes
             + entryHeapBytes

@@ -213,7 +213,7 @@ public final class WriteBuffer {
   }
 
   /** Runs a pass over the transaction's rows or locks, in {@link Slices} if they are many. */
-  public <T> Promise<Unit> runPass(List<T> items, Consumer<T> action) {
+  public <T> Promise<Unit> runPass(Collection<T> items, Consumer<T> action) {
     return Slices.forEach(loop, items, action);
   }
 
@@ -453,12 +453,18 @@ public final class WriteBuffer {
     transactionSize.setLockCount(0);
     provisionalPositions.clear(size, Math.max(size, log.size()));
     firstEarlyPosition = firstEarlyPosition < size ? firstEarlyPosition : Integer.MAX_VALUE;
+    boolean updatesLatestChanges = size >= log.size() / 2;
+    if (!updatesLatestChanges) {
+      // Adding the remaining changes is faster than removing each of the others.
+      latestChanges.clear();
+      log.subList(0, size).forEach(change -> latestChanges.put(change.key(), change));
+    }
     while (log.size() > size) {
       RowChange change = log.removeLast();
       RowChange previous = change.previous();
-      if (previous == null) {
+      if (updatesLatestChanges && previous == null) {
         latestChanges.remove(change.key());
-      } else {
+      } else if (updatesLatestChanges) {
         latestChanges.put(change.key(), previous);
       }
       updateLookups(change, false);

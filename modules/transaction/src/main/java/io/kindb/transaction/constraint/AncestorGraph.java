@@ -175,7 +175,7 @@ final class AncestorGraph {
 
   /** Yields whether another level follows. */
   private Promise<Boolean> loadLevel(CheckGroup.Member member, List<Node> startNodes) {
-    TransactionSize.checkRowCount(nodes.size());
+    TransactionSize.checkLookupSize(scope.buffer().getLoop(), nodes.size());
     return member
         .reserveMemory(ancestorBytes + reader.getHeldRowBytes())
         .then(

@@ -7,6 +7,8 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.WriteBuffer;
@@ -30,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class BlockHistory {
   private final WriteBuffer buffer;
   private final Map<Integer, List<RowDelta>> deltasByTableId = new LinkedHashMap<>();
-  private final Map<Integer, Map<byte[], List<KeySpan>>> holdersByForeignKeyId = new HashMap<>();
-  private final Map<Integer, Map<byte[], List<KeySpan>>> releasesByForeignKeyId = new HashMap<>();
+  private final Map<Integer, KeySpanIndex> holdersByForeignKeyId = new HashMap<>();
+  private final Map<Integer, KeySpanIndex> releasesByForeignKeyId = new HashMap<>();
 
   /** {@code deltas} are empty for one statement, which its net effect describes. */
   BlockHistory(WriteBuffer buffer, List<RowDelta> deltas) {
@@ -41,17 +43,28 @@ final class BlockHistory {
     }
   }
 
-  /** Throws if a written row referenced a key while the block's own rows show it to be absent. */
-  void checkOwnParents() {
-    forEachEdge(
-        (edge, children) -> {
-          Map<byte[], List<KeySpan>> holders = getHolders(edge);
-          for (RowDelta child : holders.isEmpty() ? List.<RowDelta>of() : children) {
-            for (KeySpan reference : listReferences(buffer, edge, child.change())) {
-              List<KeySpan> spans = holders.get(reference.key());
-              if (spans != null && isOrphaned(edge, reference, spans)) {
-                throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
-              }
+  /** Fails if a written row referenced a key while the block's own rows show it to be absent. */
+  Promise<Unit> checkOwnParents() {
+    Promise<Unit> checked = Promise.done();
+    for (Edge edge : listEdges()) {
+      checked =
+          checked
+              .then(_ -> getHolders(edge).collectInSlices())
+              .then(_ -> getReleases(edge).collectInSlices())
+              .then(_ -> checkOwnParents(edge));
+    }
+    return checked;
+  }
+
+  private Promise<Unit> checkOwnParents(Edge edge) {
+    Map<byte[], List<KeySpan>> holders = getHolders(edge).getSpansByKey();
+    return buffer.runPass(
+        holders.isEmpty() ? List.of() : listDeltas(edge.getChild()),
+        child -> {
+          for (KeySpan reference : listReferences(buffer, edge, child.change())) {
+            List<KeySpan> spans = holders.get(reference.key());
+            if (spans != null && isOrphaned(edge, reference, spans)) {
+              throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
             }
           }
         });
@@ -63,7 +76,7 @@ final class BlockHistory {
    * reference.
    */
   void checkCascadedParent(Edge edge, Row parent, int statementNumber) {
-    Map<byte[], List<KeySpan>> releases = getReleases(edge);
+    Map<byte[], List<KeySpan>> releases = getReleases(edge).getSpansByKey();
     byte[] key = releases.isEmpty() ? null : Edges.computeReferencedKey(edge, parent);
     if (key != null
         && !Edges.mayDeferRemoval(edge, edge.getDeleteBehavior())
@@ -75,7 +88,7 @@ final class BlockHistory {
 
   /** Returns whether a statement has released a reference on {@code edge}. */
   boolean hasReleases(Edge edge) {
-    return !getReleases(edge).isEmpty();
+    return !getReleases(edge).getSpansByKey().isEmpty();
   }
 
   private static boolean isBlocker(Edge edge, KeySpan reference, int statementNumber) {
@@ -87,20 +100,21 @@ final class BlockHistory {
 
   /** Visits the parent keys that one statement referenced and a later one released. */
   void forEachTransientReference(BiConsumer<Edge, byte[]> visitor) {
-    forEachEdge(
-        (edge, _) ->
-            getReleases(edge)
-                .forEach(
-                    (key, references) -> {
-                      if (references.stream().anyMatch(span -> isImmediate(edge, span))) {
-                        visitor.accept(edge, key);
-                      }
-                    }));
+    for (Edge edge : listEdges()) {
+      getReleases(edge)
+          .getSpansByKey()
+          .forEach(
+              (key, references) -> {
+                if (references.stream().anyMatch(span -> isImmediate(edge, span))) {
+                  visitor.accept(edge, key);
+                }
+              });
+    }
   }
 
   /** Returns whether a row that the block wrote had {@code parentKey} at any time. */
   boolean hasHolder(Edge edge, byte[] parentKey) {
-    return getHolders(edge).containsKey(parentKey);
+    return getHolders(edge).getSpansByKey().containsKey(parentKey);
   }
 
   /**
@@ -108,7 +122,7 @@ final class BlockHistory {
    * row, or {@link KeySpan#UNRELEASED}.
    */
   int findRemoval(Edge edge, Row parent) {
-    Map<byte[], List<KeySpan>> holders = getHolders(edge);
+    Map<byte[], List<KeySpan>> holders = getHolders(edge).getSpansByKey();
     byte[] key = holders.isEmpty() ? null : Edges.computeReferencedKey(edge, parent);
     List<KeySpan> spans = key == null ? null : holders.get(key);
     return spans == null ? KeySpan.UNRELEASED : findGap(spans, KeySpan.STORED);
@@ -187,18 +201,23 @@ final class BlockHistory {
         buffer::getActionStatement);
   }
 
-  private void forEachEdge(BiConsumer<Edge, List<RowDelta>> visitor) {
+  /** Returns the enforced foreign keys of the written tables. */
+  private List<Edge> listEdges() {
+    var edges = new ArrayList<Edge>(0);
     for (List<RowDelta> deltas : deltasByTableId.values()) {
-      for (Edge edge : deltas.getFirst().table().getParentEdges()) {
-        if (edge.isEnforcedOnWrites()) {
-          visitor.accept(edge, deltas);
-        }
-      }
+      deltas.getFirst().table().getParentEdges().stream()
+          .filter(Edge::isEnforcedOnWrites)
+          .forEach(edges::add);
     }
+    return edges;
+  }
+
+  private List<RowDelta> listDeltas(TableSchema table) {
+    return deltasByTableId.getOrDefault(table.getId(), List.of());
   }
 
   /** Returns the spans of the written parents by key. */
-  private Map<byte[], List<KeySpan>> getHolders(Edge edge) {
+  private KeySpanIndex getHolders(Edge edge) {
     return getSpans(
         holdersByForeignKeyId,
         edge,
@@ -207,7 +226,7 @@ final class BlockHistory {
   }
 
   /** Returns the spans of the references that written children have released, by parent key. */
-  private Map<byte[], List<KeySpan>> getReleases(Edge edge) {
+  private KeySpanIndex getReleases(Edge edge) {
     return getSpans(
         releasesByForeignKeyId,
         edge,
@@ -220,14 +239,12 @@ final class BlockHistory {
                     .toList());
   }
 
-  private Map<byte[], List<KeySpan>> getSpans(
-      Map<Integer, Map<byte[], List<KeySpan>>> cache,
+  private KeySpanIndex getSpans(
+      Map<Integer, KeySpanIndex> cache,
       Edge edge,
       TableSchema table,
       Function<RowChange, List<KeySpan>> lister) {
-    List<RowDelta> deltas = deltasByTableId.get(table.getId());
-    return deltas == null
-        ? Map.of()
-        : cache.computeIfAbsent(edge.getForeignKey().id(), _ -> KeySpan.groupSpans(deltas, lister));
+    return cache.computeIfAbsent(
+        edge.getForeignKey().id(), _ -> new KeySpanIndex(buffer, listDeltas(table), lister));
   }
 }

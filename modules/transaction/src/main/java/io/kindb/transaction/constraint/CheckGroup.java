@@ -1,5 +1,6 @@
 package io.kindb.transaction.constraint;
 
+import io.kindb.kvclient.Slices;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: memory is reserved only while a walk reads, so no wait for it depends on a lock.
  */
 final class CheckGroup {
+  /** Checks that need no read would all run in one task. */
+  private static final int BATCH_SIZE = 4_096;
+
   private final WriteScope scope;
   private final EventLoop loop;
   private final long shareBytes;
@@ -53,7 +57,12 @@ final class CheckGroup {
       return Promise.done();
     }
     var group = new CheckGroup(scope);
-    return Parallel.forEach(items, item -> group.startCheck(member -> check.apply(item, member)));
+    return Slices.forEachBatch(
+        group.loop,
+        items,
+        BATCH_SIZE,
+        batch ->
+            Parallel.forEach(batch, item -> group.startCheck(member -> check.apply(item, member))));
   }
 
   /** Starts {@code check}, which must run at most one walk at a time. */

@@ -105,7 +105,10 @@ public final class ConstraintChecker {
   /** Fails with a violation or a {@link RetryException}. Either way it may leave row locks held. */
   public Promise<Unit> checkConstraints() {
     deltas.forEach(ConstraintChecker::checkTableState);
-    history.checkOwnParents();
+    return history.checkOwnParents().then(_ -> lockAndCheck());
+  }
+
+  private Promise<Unit> lockAndCheck() {
     if (!scope.locks().isLocking()) {
       return checkInParallel();
     }

@@ -1,17 +1,11 @@
 package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.Row;
-import io.kindb.runtime.Bytes;
 import io.kindb.transaction.buffer.RowChange;
-import io.kindb.transaction.buffer.RowDelta;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -68,19 +62,6 @@ record KeySpan(byte[] key, int start, int end, @Nullable RowChange release) {
       spans.add(new KeySpan(key, start, UNRELEASED, null));
     }
     return spans;
-  }
-
-  /** Returns the spans of {@code deltas} by key, each list in the order of their starts. */
-  static Map<byte[], List<KeySpan>> groupSpans(
-      List<RowDelta> deltas, Function<RowChange, List<KeySpan>> lister) {
-    var spansByKey = new TreeMap<byte[], List<KeySpan>>(Bytes.ORDER);
-    for (RowDelta delta : deltas) {
-      for (KeySpan span : lister.apply(delta.change())) {
-        spansByKey.computeIfAbsent(span.key(), _ -> new ArrayList<>(1)).add(span);
-      }
-    }
-    spansByKey.values().forEach(spans -> spans.sort(Comparator.comparingInt(KeySpan::start)));
-    return spansByKey;
   }
 
   /** Returns false for a row that was only inserted, whose spans are all unreleased. */

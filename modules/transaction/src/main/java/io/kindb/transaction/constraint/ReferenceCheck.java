@@ -236,9 +236,19 @@ final class ReferenceCheck {
 
   private void addOldReference(Edge edge, Row row) {
     byte[] parentKey = Edges.computeParentKey(edge, row);
-    if (parentKey != null) {
+    if (parentKey != null && !isRemovedInCheck(parentKey)) {
       getGraph().addKey(edge, parentKey, true);
     }
+  }
+
+  /** The delta of such a stored row adds its ancestors itself, and its write locks it. */
+  private boolean isRemovedInCheck(byte[] rowKey) {
+    RowChange change = scope.buffer().findChange(rowKey);
+    return change != null
+        && change.kind() == Kind.REMOVE
+        && change.cascaded()
+        && change.previous() == null
+        && change.position() >= request.startPosition();
   }
 
   /** A row that adopts dangling references extends the subtree of its ancestors by their rows. */

@@ -74,9 +74,16 @@ final class RemovedKeyCheck {
     if (removedKeys.isEmpty() || !request.isOptimistic()) {
       return CheckGroup.checkItems(scope, removedKeys, this::checkKey);
     }
-    NavigableSet<byte[]> replacedEntries = collectReplacedEntries();
-    return CheckGroup.checkItems(
-        scope, removedKeys, (key, member) -> assumeNoChildren(key, replacedEntries, member));
+    var replacedEntries = new TreeSet<byte[]>(Bytes.ORDER);
+    return scope
+        .buffer()
+        .runPass(deltas, delta -> addReplacedEntries(delta, replacedEntries))
+        .then(
+            _ ->
+                CheckGroup.checkItems(
+                    scope,
+                    removedKeys,
+                    (key, member) -> assumeNoChildren(key, replacedEntries, member)));
   }
 
   /** The row was not read, but its key is the prefix of its children's entries. */
@@ -120,19 +127,15 @@ final class RemovedKeyCheck {
         && !Edges.changesReferencedValues(edge, oldRow, requireNonNull(removal.getOldRow()));
   }
 
-  /** Returns the stored references of the rows that the transaction has written. */
-  private NavigableSet<byte[]> collectReplacedEntries() {
-    var entryKeys = new TreeSet<byte[]>(Bytes.ORDER);
-    for (RowDelta delta : deltas) {
-      Row oldRow = delta.oldRow();
-      for (Edge edge : delta.table().getParentEdges()) {
-        byte[] entryKey = oldRow == null ? null : edge.getReverseIndex().computeEntryKey(oldRow);
-        if (entryKey != null) {
-          entryKeys.add(entryKey);
-        }
+  /** Adds the stored references of a row that the transaction has written. */
+  private static void addReplacedEntries(RowDelta delta, NavigableSet<byte[]> entryKeys) {
+    Row oldRow = delta.oldRow();
+    for (Edge edge : delta.table().getParentEdges()) {
+      byte[] entryKey = oldRow == null ? null : edge.getReverseIndex().computeEntryKey(oldRow);
+      if (entryKey != null) {
+        entryKeys.add(entryKey);
       }
     }
-    return entryKeys;
   }
 
   /** Unless the transaction's own rows reference the key, a condition replaces the read. */

@@ -10,9 +10,9 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.Slices;
 import io.kindb.partition.protocol.Step;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.NestedStatements.ActionUpdate;
@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,6 +76,9 @@ public final class WriteApplier {
       @Nullable Edge deletingEdge,
       List<Action> actions,
       boolean onlySetsNull) {}
+
+  /** The actions whose children are searched together, and then locked together. */
+  private static final int ACTION_BATCH_SIZE = 1_024;
 
   private final WriteScope scope;
   private final WriteBuffer buffer;
@@ -389,23 +393,26 @@ public final class WriteApplier {
   /** Finds all children before changing any, so that no child is moved twice by one wave. */
   private Promise<Boolean> planNextWave(List<Action> actions) {
     var outcomes = new TreeMap<byte[], Outcome>(Bytes.ORDER);
+    var uncheckedPuts = new ArrayList<RowWrite.Put>(0);
     RowReader reader = scope.createRowReader();
     return recordWave(actions)
         .then(
             _ ->
-                Parallel.forEach(
+                Slices.forEachBatch(
+                    buffer.getLoop(),
                     actions,
-                    action ->
-                        findChildren(reader, action)
-                            .map(children -> addOutcomes(action, children, outcomes))))
+                    ACTION_BATCH_SIZE,
+                    batch -> applyActions(reader, batch, outcomes)))
         .then(
             _ -> {
               scope.keys().throwIfCancelled();
-              var uncheckedPuts = new ArrayList<RowWrite.Put>(0);
-              wave =
-                  outcomes.values().stream()
-                      .map(outcome -> createWrite(outcome, uncheckedPuts))
-                      .toList();
+              wave = new ArrayList<>(outcomes.size());
+              return buffer.runPass(
+                  outcomes.values(), outcome -> wave.add(createWrite(outcome, uncheckedPuts)));
+            })
+        .then(
+            _ -> {
+              outcomes.clear();
               depth++;
               return IndexWork.forEach(
                   buffer.getLoop(),
@@ -437,36 +444,60 @@ public final class WriteApplier {
                     }));
   }
 
-  private Promise<List<Row>> findChildren(RowReader reader, Action action) {
-    Promise<Collection<Row>> candidates =
-        action.expanded
-            ? ExpandedChildren.findAndLock(
-                scope, reader, action.edge, action.prefix, action.newParent == null)
-            : Promise.of(buffer.findChildren(action.edge, action.prefix));
-    return candidates.map(
-        rows ->
-            rows.stream()
-                .filter(row -> references.isChildOf(action.edge, row, action.oldParent))
-                .toList());
+  private Promise<Unit> applyActions(
+      RowReader reader, List<Action> actions, Map<byte[], Outcome> outcomes) {
+    var searches = new ArrayList<ExpandedChildren.Search>();
+    for (Action action : actions) {
+      if (action.expanded) {
+        searches.add(
+            new ExpandedChildren.Search(action.edge, action.prefix, action.newParent == null));
+      }
+    }
+    Iterator<ExpandedChildren.Search> remainingSearches = searches.iterator();
+    Iterator<Action> remainingActions = actions.iterator();
+    return new ExpandedChildren(scope, reader, outcomes.size())
+        .findAndLock(searches)
+        .then(
+            _ ->
+                Promise.repeatWhile(
+                    () -> {
+                      Action action = remainingActions.next();
+                      Collection<Row> candidates =
+                          action.expanded
+                              ? remainingSearches.next().getRows()
+                              : buffer.findChildren(action.edge, action.prefix);
+                      return addOutcomes(action, candidates, outcomes)
+                          .map(_ -> remainingActions.hasNext());
+                    }));
   }
 
-  private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {
+  private Promise<Unit> addOutcomes(
+      Action action, Collection<Row> candidates, Map<byte[], Outcome> outcomes) {
     scope.keys().throwIfCancelled();
+    List<Row> children =
+        candidates.stream()
+            .filter(row -> references.isChildOf(action.edge, row, action.oldParent))
+            .toList();
     if (depth > 0 && action.newParent != null && !children.isEmpty()) {
       getUpdateActions().recordCascadedChange(action.edge, action.oldParent, action.newParent);
     }
-    for (Row child : children) {
-      Outcome earlier =
-          outcomes.getOrDefault(
-              child.key(),
-              new Outcome(action.edge.getChild(), child, child.values(), null, List.of(), true));
-      if (earlier.row.version() != child.version()) {
-        throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
-      }
-      outcomes.put(child.key(), applyAction(action, earlier));
+    return buffer.runPass(
+        children,
+        child -> {
+          outcomes.compute(child.key(), (_, earlier) -> addAction(action, child, earlier));
+          buffer.checkCapacity(outcomes.size(), 0);
+        });
+  }
+
+  private Outcome addAction(Action action, Row child, @Nullable Outcome earlier) {
+    if (earlier != null && earlier.row.version() != child.version()) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
-    buffer.checkCapacity(outcomes.size(), 0);
-    return Unit.VALUE;
+    return applyAction(
+        action,
+        earlier != null
+            ? earlier
+            : new Outcome(action.edge.getChild(), child, child.values(), null, List.of(), true));
   }
 
   private Outcome applyAction(Action action, Outcome earlier) {
@@ -492,7 +523,9 @@ public final class WriteApplier {
         earlier.row,
         values,
         deletingEdge,
-        Stream.concat(earlier.actions.stream(), Stream.of(action)).toList(),
+        earlier.actions.isEmpty()
+            ? List.of(action)
+            : Stream.concat(earlier.actions.stream(), Stream.of(action)).toList(),
         onlySetsNull);
   }
 

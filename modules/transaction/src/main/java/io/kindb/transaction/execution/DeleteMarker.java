@@ -10,6 +10,8 @@ import io.kindb.kvclient.CommitRequest;
 import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowHistory;
@@ -46,23 +48,27 @@ final class DeleteMarker {
   }
 
   /** {@code deltas} must span all changes of the buffer. */
-  void markDeletes(List<RowDelta> deltas) {
-    deltas.forEach(delta -> markDeletedRow(delta.change()));
-    if (firstIntent == null) {
-      return;
-    }
+  Promise<Unit> markDeletes(List<RowDelta> deltas) {
+    return buffer
+        .runPass(deltas, delta -> markDeletedRow(delta.change()))
+        .then(
+            _ -> firstIntent == null ? Promise.done() : markOtherRows(firstIntent, deltas.size()));
+  }
+
+  private Promise<Unit> markOtherRows(DeleteIntent intent, int deltaCount) {
     boolean hasParentKeys =
         state.getGateway().clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
-    if (hasParentKeys && (deltas.size() < buffer.getSize() || !hasRoot)) {
-      buffer.listChanges().forEach(this::markUnretainedRow);
-    }
-    if (!hasRoot && firstIntent.insertedRoots().isEmpty()) {
-      // The tables of all roots are gone, and only a root lists the delete.
-      firstIntent.rootKeys().add(firstIntent.descendantKeys().removeFirst());
-    }
-    if (buffer.hasLiveRows()) {
-      markLiveRows(hasParentKeys);
-    }
+    boolean mayLackRows = hasParentKeys && (deltaCount < buffer.getSize() || !hasRoot);
+    return buffer
+        .runPass(mayLackRows ? buffer.listChanges() : List.of(), this::markUnretainedRow)
+        .then(
+            _ -> {
+              if (!hasRoot && intent.insertedRoots().isEmpty()) {
+                // The tables of all roots are gone, and only a root lists the delete.
+                intent.rootKeys().add(intent.descendantKeys().removeFirst());
+              }
+              return buffer.hasLiveRows() ? markLiveRows(hasParentKeys) : Promise.done();
+            });
   }
 
   private void markDeletedRow(RowChange change) {
@@ -105,56 +111,72 @@ final class DeleteMarker {
     }
   }
 
-  private void markLiveRows(boolean hasParentKeys) {
+  private Promise<Unit> markLiveRows(boolean hasParentKeys) {
     var cascadedTableIds = new HashSet<Integer>();
     for (int tableId : hasParentKeys ? buffer.getTombstoneTableIds() : Set.<Integer>of()) {
       TableSchema table = schema.findTable(tableId);
       cascadedTableIds.addAll(table == null ? List.of() : Edges.listCascadedTableIds(table));
     }
-    ClearedReferences references = collectParents(cascadedTableIds);
-    var history = new RowHistory(buffer);
-    for (RowChange change : buffer.listChanges()) {
-      Row row = change.row();
-      if (row == null
-          || requireNonNull(buffer.findChange(change.key())).position() != change.position()) {
-        continue;
-      }
-      List<RowHistory.Version> versions = history.listEarlierVersions(change);
-      TableSchema table = schema.findTable(change.tableId());
-      for (ClearedReferences.Match match :
-          references.listMatches(change.tableId(), row, versions)) {
-        if (hasParentKeys) {
-          (table == null ? requireNonNull(firstIntent) : getIntent(row.key()))
-              .references()
-              .add(match.reference());
-        } else if (table != null && match.isCommitted() && row.isSameRow(change.base())) {
-          getIntent(row.key()).nulledKeys().add(row.key());
-        }
-      }
-      if (table == null) {
-        continue;
-      }
-      references
-          .listReplacedReferences(table, row, versions)
-          .forEach(reference -> getIntent(row.key()).references().add(reference));
-      if (mayBeCascaded(table, row, cascadedTableIds)) {
-        markOwnWrite(row, versions);
-      }
-    }
-  }
-
-  private ClearedReferences collectParents(Set<Integer> cascadedTableIds) {
     var references =
         new ClearedReferences(
             schema, state.getTransactionSchema().getForeignKeyHistory(), cascadedTableIds);
-    for (RowChange change : buffer.listChanges()) {
-      Row oldRow = change.getOldRow();
-      boolean isCommitted = change.previous() == null;
-      if (oldRow != null && (isCommitted ? findDelete(oldRow) != null : isDelete(change))) {
-        references.addParent(change.tableId(), oldRow, isCommitted);
+    var history = new RowHistory(buffer);
+    return buffer
+        .runPass(buffer.listChanges(), change -> addParent(change, references))
+        .then(
+            _ ->
+                buffer.runPass(
+                    buffer.listChanges(),
+                    change -> {
+                      if (change.row() != null && isLatest(change)) {
+                        markLiveRow(
+                            change,
+                            history.listEarlierVersions(change),
+                            references,
+                            cascadedTableIds,
+                            hasParentKeys);
+                      }
+                    }));
+  }
+
+  private boolean isLatest(RowChange change) {
+    return requireNonNull(buffer.findChange(change.key())).position() == change.position();
+  }
+
+  private void markLiveRow(
+      RowChange change,
+      List<RowHistory.Version> versions,
+      ClearedReferences references,
+      Set<Integer> cascadedTableIds,
+      boolean hasParentKeys) {
+    Row row = requireNonNull(change.row());
+    TableSchema table = schema.findTable(change.tableId());
+    for (ClearedReferences.Match match : references.listMatches(change.tableId(), row, versions)) {
+      if (hasParentKeys) {
+        (table == null ? requireNonNull(firstIntent) : getIntent(row.key()))
+            .references()
+            .add(match.reference());
+      } else if (table != null && match.isCommitted() && row.isSameRow(change.base())) {
+        getIntent(row.key()).nulledKeys().add(row.key());
       }
     }
-    return references;
+    if (table == null) {
+      return;
+    }
+    references
+        .listReplacedReferences(table, row, versions)
+        .forEach(reference -> getIntent(row.key()).references().add(reference));
+    if (mayBeCascaded(table, row, cascadedTableIds)) {
+      markOwnWrite(row, versions);
+    }
+  }
+
+  private void addParent(RowChange change, ClearedReferences references) {
+    Row oldRow = change.getOldRow();
+    boolean isCommitted = change.previous() == null;
+    if (oldRow != null && (isCommitted ? findDelete(oldRow) != null : isDelete(change))) {
+      references.addParent(change.tableId(), oldRow, isCommitted);
+    }
   }
 
   private void markOwnWrite(Row row, List<RowHistory.Version> versions) {

@@ -29,6 +29,7 @@ import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.TransactionSize;
 import io.kindb.transaction.constraint.CheckMode;
 import io.kindb.transaction.constraint.CheckRequest;
 import io.kindb.transaction.constraint.ConstraintChecker;
@@ -295,10 +296,18 @@ final class WriteAttempt {
     state.addLockTokens(request);
     settings.commitGuard().listConditions().forEach(request::addCondition);
     settings.commitGuard().listWrites().forEach(request::addWrite);
-    if (state.getGateway().clusterVersion().isActive(ClusterFeature.UNDO)) {
-      new DeleteMarker(state, scope.schema(), request, settings.roleId()).markDeletes(deltas);
-    }
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
+    return deltas.isEmpty() || !state.getGateway().clusterVersion().isActive(ClusterFeature.UNDO)
+        ? runCommit(request, deltas)
+        : new DeleteMarker(state, scope.schema(), request, settings.roleId())
+            .markDeletes(deltas)
+            .then(_ -> runCommit(request, deltas));
+  }
+
+  private Promise<Unit> runCommit(CommitRequest request, List<RowDelta> deltas) {
+    if (scope.buffer().getReservedBytes() > 0) {
+      TransactionSize.checkPrepareSizes(request);
+    }
     return state
         .getPermitClient()
         .runCommit(request, () -> sendAttempt(request), settings.cancellation()::throwIfCancelled)

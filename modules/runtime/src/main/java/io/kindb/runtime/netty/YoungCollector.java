@@ -1,0 +1,59 @@
+package io.kindb.runtime.netty;
+
+import com.sun.management.GarbageCollectorMXBean;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Starts young collections on request, from a thread of its own.
+ *
+ * <p>A pause copies what has survived since the last one. The young generation of a large heap can
+ * hold all objects of a huge transaction, and copying them at once outlasts the timeout of the
+ * node's heartbeats. The JVM has no call for a young collection, so this class fills eden.
+ */
+final class YoungCollector implements AutoCloseable {
+  /** Less than half of G1's smallest region, so that an array is allocated in eden. */
+  private static final int FILLER_BYTES = 256 << 10;
+
+  private final List<GarbageCollectorMXBean> collectors;
+  private final Semaphore requests = new Semaphore(0);
+  private final Thread thread;
+
+  /** Keeps the compiler from removing the allocations. */
+  @SuppressWarnings("UnusedVariable")
+  private volatile byte[] filler = {};
+
+  YoungCollector(List<GarbageCollectorMXBean> collectors) {
+    this.collectors = collectors;
+    thread = Thread.ofPlatform().name("young-collector").daemon().start(this::runCollections);
+  }
+
+  /** Thread-safe. Returns at once. */
+  void requestCollection() {
+    requests.release();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void runCollections() {
+    try {
+      while (true) {
+        requests.acquire();
+        long startCount = countCollections();
+        while (countCollections() == startCount && !Thread.currentThread().isInterrupted()) {
+          filler = new byte[FILLER_BYTES];
+        }
+        requests.drainPermits();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private long countCollections() {
+    return collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
+  }
+}
