@@ -38,6 +38,7 @@ public record Gateway(
   public static Gateway create(
       EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
     var router = new PartitionRouter(loop, runtime, cluster, followedTerms);
+    var roundMonitor = new RoundMonitor(loop, runtime.getClock());
     return new Gateway(
         loop,
         runtime.getEventLoops().size(),
@@ -50,8 +51,8 @@ public record Gateway(
         new Committer(loop, runtime, router),
         new DescendantCounter(loop),
         new LockRegistry(loop, router, followedTerms),
-        new RoundMonitor(loop),
-        new SharedBarriers(loop, router, runtime.getClusterVersion()),
+        roundMonitor,
+        new SharedBarriers(loop, router, runtime.getClusterVersion(), roundMonitor),
         new ClosedTimestamps(),
         new AtomicInteger(),
         new EnumMap<>(RetryException.Reason.class));

@@ -1,19 +1,25 @@
 package io.kindb.kvclient;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.concurrent.TimeUnit;
 
-/** Tracks whether one event loop's rounds of requests to all partitions are slow. */
+/** Tracks how slow one event loop's barriers have been, and delays the next ones accordingly. */
 public final class RoundMonitor {
   public static final long MAX_FAST_ROUND_MILLIS = 25;
 
+  private static final long MAX_PERIOD_MILLIS = 4_096;
+
   private final EventLoop loop;
+  private final HybridClock clock;
   private boolean slow;
+  private long lastRoundMillis;
+  private long debtEndMillis = Long.MIN_VALUE;
 
-  /** The expected duration of a round of the last barrier, if a fence refused it, or else 0. */
-  private long fencedRoundMillis;
-
-  RoundMonitor(EventLoop loop) {
+  RoundMonitor(EventLoop loop, HybridClock clock) {
+    this.clock = clock;
     this.loop = loop;
   }
 
@@ -22,15 +28,43 @@ public final class RoundMonitor {
     return slow;
   }
 
-  public void setFencedRoundMillis(long roundMillis) {
-    fencedRoundMillis = roundMillis;
+  /** Returns the duration of the last successful round. */
+  public long getLastRoundMillis() {
+    return lastRoundMillis;
   }
 
-  /** Returns {@code fencedRoundMillis}, and resets it. */
-  public long takeFencedRoundMillis() {
-    long roundMillis = fencedRoundMillis;
-    fencedRoundMillis = 0;
-    return roundMillis;
+  /** Records a successful round, which another loop may have run. */
+  void recordRound(long durationMillis) {
+    lastRoundMillis = durationMillis;
+    slow = durationMillis > MAX_FAST_ROUND_MILLIS;
+  }
+
+  /** Records that barriers have exceeded their share of some partition's time. */
+  public void recordDebt(long debtMillis) {
+    debtEndMillis = Math.max(debtEndMillis, loop.getMonotonicMillis() + debtMillis);
+  }
+
+  /** Waits for the recorded debt, and resets it, so that a barrier waits for it only once. */
+  public Promise<Unit> awaitRecordedDebt() {
+    long nowMillis = loop.getMonotonicMillis();
+    long debtMillis = Math.max(debtEndMillis, nowMillis) - nowMillis;
+    debtEndMillis = Long.MIN_VALUE;
+    return awaitBarrierPeriod(debtMillis);
+  }
+
+  /**
+   * Waits until the hybrid clock is a multiple of a period that grows with {@code debtMillis}.
+   * Periods are powers of two, so the barriers of all gateways coincide, and commits run freely
+   * between them. The wait ends whatever other readers do.
+   */
+  public Promise<Unit> awaitBarrierPeriod(long debtMillis) {
+    if (debtMillis == 0) {
+      return Promise.done();
+    }
+    long periodMillis = Math.min(2 * Long.highestOneBit(debtMillis), MAX_PERIOD_MILLIS);
+    long clockMillis =
+        TimeUnit.MICROSECONDS.toMillis(clock.nextTimestamp() >> HybridClock.LOGICAL_BITS);
+    return loop.sleep(Math.floorMod(-clockMillis, periodMillis));
   }
 
   /** Yields the result of {@code round}, which has just started. */
@@ -41,7 +75,7 @@ public final class RoundMonitor {
         .andFinally(timer::cancel)
         .map(
             result -> {
-              slow = loop.getMonotonicMillis() - startMillis > MAX_FAST_ROUND_MILLIS;
+              recordRound(loop.getMonotonicMillis() - startMillis);
               return result;
             });
   }

@@ -9,8 +9,10 @@ import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -24,7 +26,12 @@ public final class SharedBarriers {
   public interface Runner extends Function<BarrierRequest, Promise<Long>> {}
 
   private static final int COORDINATING_PARTITION_ID = 1;
-  private static final long CALL_TIMEOUT_MILLIS = 1_000;
+  private static final long CALL_TIMEOUT_MILLIS = 30_000;
+  private static final long NOTICE_TIMEOUT_MILLIS = 1_000;
+
+  /** A loop that awaits the coordinating one sends notices, to learn whether that still answers. */
+  private static final long NOTICE_INTERVAL_MILLIS = 250;
+
   private static final long AVOIDANCE_MILLIS = 3_000;
 
   /** Requests of two nodes within this time are contention. */
@@ -39,6 +46,11 @@ public final class SharedBarriers {
   private static final int MAX_PAUSE_FACTOR = 6;
   private static final long MAX_PAUSE_MILLIS = 150;
 
+  /** Two of the barrier, and the call to the coordinating loop. */
+  private static final int ROUNDS_PER_REQUEST = 3;
+
+  private static final Answer NO_ANSWER = new Answer(Result.FAILED, 0, /* isContended= */ false);
+
   /** The requests that wait for the same barrier. */
   private static final class Group {
     final Promise<Long> timestamp = new Promise<>();
@@ -48,8 +60,13 @@ public final class SharedBarriers {
   private final EventLoop loop;
   private final PartitionRouter router;
   private final ClusterVersion clusterVersion;
+  private final RoundMonitor roundMonitor;
   private final LinkedHashMap<BarrierRequest, Group> waitingGroups = new LinkedHashMap<>();
   private boolean busy;
+
+  /** By node id, whether that coordinator answers a notice that is scheduled or has been sent. */
+  private final Map<Integer, Promise<Boolean>> livenessChecks = new HashMap<>();
+
   private long avoidanceEndMillis = Long.MIN_VALUE;
   private long sharingEndMillis = Long.MIN_VALUE;
 
@@ -58,7 +75,12 @@ public final class SharedBarriers {
   private long lastRequestMillis = Long.MIN_VALUE;
   private long contentionEndMillis = Long.MIN_VALUE;
 
-  SharedBarriers(EventLoop loop, PartitionRouter router, ClusterVersion clusterVersion) {
+  SharedBarriers(
+      EventLoop loop,
+      PartitionRouter router,
+      ClusterVersion clusterVersion,
+      RoundMonitor roundMonitor) {
+    this.roundMonitor = roundMonitor;
     this.loop = loop;
     this.router = router;
     this.clusterVersion = clusterVersion;
@@ -87,8 +109,8 @@ public final class SharedBarriers {
   }
 
   /**
-   * Without contention this loop uses {@code runner} itself, which saves a round trip. It also does
-   * if the coordinating loop does not answer.
+   * Without contention or slow rounds this loop uses {@code runner} itself, which saves a round
+   * trip. It also does if the coordinating loop does not answer.
    */
   public Promise<Long> requestTimestamp(BarrierRequest request, Runner runner) {
     int nodeId = router.findBatchNodeId(COORDINATING_PARTITION_ID);
@@ -97,32 +119,63 @@ public final class SharedBarriers {
         || !clusterVersion.isActive(ClusterFeature.SHARED_BARRIERS)) {
       return joinNextBarrier(request, runner);
     }
-    if (loop.getMonotonicMillis() >= sharingEndMillis) {
-      callCoordinator(
-          nodeId,
-          new BarrierRequest(request.tag(), request.partitionCount(), /* isNotice= */ true));
+    long startMillis = loop.getMonotonicMillis();
+    if (startMillis >= sharingEndMillis && !roundMonitor.isSlow()) {
+      sendNotice(nodeId, request);
       return joinNextBarrier(request, runner);
     }
-    return callCoordinator(nodeId, request)
-        .then(
-            answer ->
-                switch (answer.result()) {
-                  case CLOSED -> Promise.of(answer.timestamp());
-                  case SENDER_BEHIND -> throw new RetryException(Reason.STALE_CATALOG);
-                  case PARTITION_BEHIND -> throw new RetryException(Reason.PARTITION_BEHIND);
-                  case FAILED -> {
-                    avoidanceEndMillis = loop.getMonotonicMillis() + AVOIDANCE_MILLIS;
-                    yield joinNextBarrier(request, runner);
-                  }
-                });
+    var response = new Promise<Answer>();
+    callCoordinator(nodeId, request, CALL_TIMEOUT_MILLIS)
+        .recover(_ -> Promise.of(NO_ANSWER))
+        .forwardTo(response);
+    monitorCoordinator(nodeId, request, response);
+    return response.then(
+        answer ->
+            switch (answer.result()) {
+              case CLOSED -> {
+                long durationMillis = loop.getMonotonicMillis() - startMillis;
+                roundMonitor.recordRound(durationMillis / ROUNDS_PER_REQUEST);
+                yield Promise.of(answer.timestamp());
+              }
+              case SENDER_BEHIND -> throw new RetryException(Reason.STALE_CATALOG);
+              case PARTITION_BEHIND -> throw new RetryException(Reason.PARTITION_BEHIND);
+              case FAILED -> {
+                avoidanceEndMillis = loop.getMonotonicMillis() + AVOIDANCE_MILLIS;
+                yield joinNextBarrier(request, runner);
+              }
+            });
   }
 
-  /** Never fails. */
-  private Promise<Answer> callCoordinator(int nodeId, BarrierRequest request) {
+  /** Completes {@code response} once {@code nodeId} fails to answer a notice. */
+  private void monitorCoordinator(int nodeId, BarrierRequest request, Promise<Answer> response) {
+    Promise<Boolean> check = livenessChecks.get(nodeId);
+    if (check == null) {
+      check =
+          loop.sleep(NOTICE_INTERVAL_MILLIS)
+              .then(_ -> response.isDone() ? Promise.of(true) : sendNotice(nodeId, request))
+              .andFinally(() -> livenessChecks.remove(nodeId));
+      livenessChecks.put(nodeId, check);
+    }
+    check.onValue(
+        isAlive -> {
+          if (!isAlive) {
+            response.complete(NO_ANSWER);
+          } else if (!response.isDone()) {
+            monitorCoordinator(nodeId, request, response);
+          }
+        });
+  }
+
+  /** Yields whether {@code nodeId} has answered. */
+  private Promise<Boolean> sendNotice(int nodeId, BarrierRequest request) {
+    var notice = new BarrierRequest(request.tag(), request.partitionCount(), /* isNotice= */ true);
+    return callCoordinator(nodeId, notice, NOTICE_TIMEOUT_MILLIS)
+        .handle(_ -> Promise.of(true), _ -> Promise.of(false));
+  }
+
+  private Promise<Answer> callCoordinator(int nodeId, BarrierRequest request, long timeoutMillis) {
     return loop.getMessenger()
-        .call(
-            BarrierRequest.SERVICE, nodeId, COORDINATING_PARTITION_ID, request, CALL_TIMEOUT_MILLIS)
-        .recover(_ -> Promise.of(new Answer(Result.FAILED, 0, /* isContended= */ false)))
+        .call(BarrierRequest.SERVICE, nodeId, COORDINATING_PARTITION_ID, request, timeoutMillis)
         .map(
             answer -> {
               if (answer.isContended()) {
@@ -149,12 +202,16 @@ public final class SharedBarriers {
     return group.timestamp;
   }
 
+  /** The requests that arrive during the wait for a debt still share the barrier. */
   private void runNextBarrier(Runner runner) {
-    var next = waitingGroups.pollFirstEntry();
-    busy = next != null;
-    if (next == null) {
-      return;
+    busy = !waitingGroups.isEmpty();
+    if (busy) {
+      roundMonitor.awaitRecordedDebt().onValue(_ -> runFirstGroup(runner));
     }
+  }
+
+  private void runFirstGroup(Runner runner) {
+    var next = waitingGroups.pollFirstEntry();
     Group group = next.getValue();
     long startNanos = loop.getMonotonicNanos();
     Promise<Long> timestamp = Promise.start(() -> runner.apply(next.getKey()));

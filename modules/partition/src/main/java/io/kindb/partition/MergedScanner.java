@@ -3,6 +3,9 @@ package io.kindb.partition;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record MergedScanner(
     EventLoop loop,
+    ClusterVersion clusterVersion,
     int sourceNodeId,
     MergedScan request,
     IntFunction<@Nullable PartitionLeader> leaders) {
@@ -33,7 +37,27 @@ record MergedScanner(
         .then(
             answers ->
                 repeatBlockedReads(batch, answers.responses())
-                    .map(_ -> request.createAnswer(answers.loopCount(), answers.responses())));
+                    .map(
+                        _ ->
+                            request.createAnswer(
+                                answers.loopCount(),
+                                answers.responses(),
+                                computeBarrierDebtMillis())));
+  }
+
+  private long computeBarrierDebtMillis() {
+    long debtMillis = 0;
+    if (request.scan().time() instanceof ReadTime.CloseBarrier
+        && clusterVersion.isActive(ClusterFeature.BARRIER_ARBITERS)) {
+      for (int partitionId : request.partitionIds()) {
+        PartitionLeader leader = leaders.apply(partitionId);
+        if (leader != null) {
+          debtMillis =
+              Math.max(debtMillis, leader.getReadHandler().getBarriers().computeDebtMillis());
+        }
+      }
+    }
+    return debtMillis;
   }
 
   /** At an uncertain snapshot, a wait would usually end in a restart. */

@@ -22,6 +22,7 @@ import io.kindb.partition.leader.lock.HolderMonitor;
 import io.kindb.partition.leader.log.PartitionBase;
 import io.kindb.partition.leader.log.RetentionClock;
 import io.kindb.partition.leader.read.BatchReader;
+import io.kindb.partition.leader.read.ClockExchanger;
 import io.kindb.partition.leader.read.ReadContext;
 import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.lock.RowLockTable;
@@ -138,7 +139,12 @@ public final class PartitionHost implements StateMachine.Factory {
             new ClockHistory(loop, runtime.getClock()),
             new LongAdder());
     retentionClock = new RetentionClock(runtime, loop);
-    reads = new ReadContext(runtime, new PinRegistry(loop, readAdmission), readAdmission);
+    reads =
+        new ReadContext(
+            runtime,
+            new PinRegistry(loop, readAdmission),
+            readAdmission,
+            new ClockExchanger(loop, runtime));
     cascades =
         new CascadeContext(
             services.cascadeExecutor,
@@ -410,7 +416,12 @@ public final class PartitionHost implements StateMachine.Factory {
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {
-    return new MergedScanner(context.loop(), sourceNodeId, request, this::findLeader)
+    return new MergedScanner(
+            context.loop(),
+            context.runtime().getClusterVersion(),
+            sourceNodeId,
+            request,
+            this::findLeader)
         .answerScan(batch -> handleBatch(sourceNodeId, batch));
   }
 

@@ -212,6 +212,7 @@ final class PartitionLeader {
         && (leadership.history.coversGlobalSnapshot() || reads.getBarriers().hasOpenBarrier())) {
       // The history includes the lazy proposals, so they must precede it in the log.
       leadership.flushProposals();
+      reads.getBarriers().releaseProposals();
       effects.add(
           new Effect.HandOverHistory(
               leadership.nextTimestamp(),
@@ -343,14 +344,14 @@ final class PartitionLeader {
           ? delayAcknowledgement(handler.get())
           : handler.get().map(vote -> vote);
     }
-    Promise<Unit> passed = reads.getBarriers().passBarriers(Unit.VALUE);
+    Promise<Unit> passed = reads.getBarriers().awaitVotePermission();
     return delayAcknowledgement(passed.isDone() ? handler.get() : dispatchAfter(passed, handler));
   }
 
   /** Applies to every response after which a gateway may acknowledge a write. */
   private Promise<PartitionResponse> delayAcknowledgement(
       Promise<? extends PartitionResponse> response) {
-    return response.then(reads.getBarriers()::passBarriers);
+    return response.then(reads.getBarriers()::passBlockingBarriers);
   }
 
   private Promise<PartitionResponse> allocateSequenceValues(

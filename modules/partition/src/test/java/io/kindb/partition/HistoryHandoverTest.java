@@ -3,6 +3,7 @@ package io.kindb.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.BarrierArbiter;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -15,14 +16,17 @@ import io.kindb.partition.state.HistoryImage;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.PartitionFormat;
 import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** After a leadership transfer, an earlier snapshot has its own rows or is unavailable. */
 class HistoryHandoverTest extends PartitionTestBase {
   private static final long PIN_ID = 7;
+  private static final int ABSENT_NODE_ID = 99;
 
   private final byte[] key = getParentKey(1);
 
@@ -197,6 +201,44 @@ class HistoryHandoverTest extends PartitionTestBase {
   }
 
   @Test
+  void transferExpiresBarrierWhoseArbiterAnEntryAwaits() {
+    ReadTime snapshot = takeGlobalSnapshot();
+    Prepare update = updateParent(WITH_OTHERS, 1, 11);
+    long voteTimestamp = prepare(update);
+    TransactionId id = partition.createId();
+    sendOpenBarrier(id, new BarrierArbiter(ABSENT_NODE_ID, 0, 1_000, 1));
+    partition.send(new PartitionRequest.Resolve(update.id(), voteTimestamp));
+    runTransfer();
+    assertUnavailable(new ReadTime.CloseBarrier(id, partition.createId().timestamp()));
+    assertOnlyLaterReadsSeeUpdate(snapshot);
+  }
+
+  @Test
+  void commitExpiresBarrierWhoseArbiterDoesNotAnswer() {
+    TransactionId id = partition.createId();
+    sendOpenBarrier(id, new BarrierArbiter(ABSENT_NODE_ID, 0, 10, 1));
+    Promise<PartitionResponse> vote = partition.send(updateParent(ALONE, 1, 11));
+    partition.simulation.runFor(50);
+    partition.applyLog();
+    assertThat(vote.getValue()).isInstanceOf(PartitionResponse.Committed.class);
+    assertUnavailable(new ReadTime.CloseBarrier(id, partition.createId().timestamp()));
+  }
+
+  @Test
+  void barrierExpiresAtACommitOnlyIfItsArbiterHasRestarted() {
+    NodeRuntime runtime = partition.host.getContext().runtime();
+    int nodeId = runtime.getNetwork().getLocalNodeId();
+    long restartTimestamp = runtime.getClock().getRestartTimestamp();
+    TransactionId id = partition.createId();
+    sendOpenBarrier(id, new BarrierArbiter(nodeId, restartTimestamp, 1_000, 1));
+    TransactionId earlierProcessId = partition.createId();
+    sendOpenBarrier(earlierProcessId, new BarrierArbiter(nodeId, restartTimestamp - 1, 1_000, 1));
+    commit(updateParent(ALONE, 1, 11));
+    assertThat(readValue(key, closeBarrier(id))).isEqualTo(11L);
+    assertUnavailable(new ReadTime.CloseBarrier(earlierProcessId, id.timestamp()));
+  }
+
+  @Test
   void unconfirmedPinIsReleased() {
     long timestamp = takeGlobalSnapshot().timestamp();
     partition.leadershipConfirmed = false;
@@ -213,7 +255,12 @@ class HistoryHandoverTest extends PartitionTestBase {
   }
 
   private Promise<PartitionResponse> sendOpenBarrier(TransactionId id) {
-    var open = new ReadTime.OpenBarrier(id, 100, /* recordsTombstones= */ false);
+    return sendOpenBarrier(id, null);
+  }
+
+  private Promise<PartitionResponse> sendOpenBarrier(
+      TransactionId id, @Nullable BarrierArbiter arbiter) {
+    var open = new ReadTime.OpenBarrier(id, 100, /* recordsTombstones= */ false, arbiter);
     return partition.send(new PartitionRequest.GetRows(TAG, open, List.of()));
   }
 

@@ -21,6 +21,11 @@ public enum ClusterFeature {
   /** Nodes tell each other whether their cluster is a copy, and a backup names its owner. */
   BACKUP_OWNERSHIP(6),
 
+  /**
+   * Commits pass a slow global barrier through an arbiter, and partitions report barriers' debt.
+   */
+  BARRIER_ARBITERS(6),
+
   /** A list of deletes omits the roots that exceed its size, which are then read in pages. */
   BOUNDED_DELETE_LISTS(6),
 

@@ -8,6 +8,7 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RoundMonitor;
 import io.kindb.kvclient.SharedBarriers;
+import io.kindb.partition.protocol.BarrierArbiter;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -15,57 +16,71 @@ import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.ClusterFeature;
-import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the timestamp of a global snapshot in two rounds to all partitions. The first opens a
- * barrier to commits and reads the clocks. The second raises the clocks to the highest of them, and
- * closes the barrier. While rounds are slow, the reader waits before it opens one, so that readers
- * cannot stall writers. A new catalog version neither ends nor repeats that wait.
+ * Chooses the timestamp of a snapshot in two rounds to its partitions. The first opens a barrier to
+ * commits and reads the clocks. The second raises the clocks to the timestamp, which is at least
+ * the highest of them, and closes the barrier.
+ *
+ * <p>Readers cannot stall writers. While rounds are slow, a global barrier has an arbiter, so that
+ * commits do not wait for its rounds. And a reader waits before it opens a barrier, if earlier ones
+ * have exceeded their share of a partition's time. A new catalog version does not repeat that wait.
  *
  * <p>A partition that accepts the catalog version in the second round has accepted no later one, so
  * every write of a later version follows the timestamp too.
  */
 public final class BarrierTimestamp {
   private static final Logger LOGGER = LoggerFactory.getLogger(BarrierTimestamp.class);
-  private static final long MIN_LOGGED_DELAY_MILLIS = 250;
+  private static final long MIN_LOGGED_DURATION_MILLIS = 500;
 
-  /** The time for which an unreachable node or a crashed reader keeps a barrier open. */
+  /** The time for which an unreachable node or a crashed reader keeps a blocking barrier open. */
   private static final long INITIAL_TIMEOUT_MILLIS = 100;
 
   private static final long MAX_TIMEOUT_MILLIS = 3_200;
   private static final int MAX_ATTEMPT_COUNT = 16;
 
-  private static final int MIN_ROUNDS_PER_PERIOD = 6;
-  private static final long MAX_PERIOD_MILLIS = 4_096;
+  /** A statement whose partial barrier needs a longer time takes a global snapshot. */
+  private static final long MAX_PARTIAL_TIMEOUT_MILLIS = 800;
 
-  /** A partial barrier delays few partitions, so only a round that shows a fault postpones it. */
+  private static final long INITIAL_ARBITER_TIMEOUT_MILLIS = 800;
+
+  /** A barrier with an arbiter delays commits so little that it can outlast slow rounds. */
+  private static final int ARBITER_TIMEOUTS_PER_BARRIER = 6;
+
+  /** Estimates the debt of a slow barrier, if no partition reports one. */
+  private static final int DEBT_PER_DURATION = 4;
+
+  /** A partial barrier opens at the partitions with a longer round trip first. */
   private static final long MAX_FAST_PARTIAL_ROUND_MILLIS = 150;
 
   /** The result of a round in which a partition reports an expired barrier. */
   private static final long EXPIRED = Long.MAX_VALUE;
 
-  private record PartialRound(List<Integer> slowIds, List<Integer> fastIds, long durationMillis) {
-    boolean isSlow() {
-      return !slowIds.isEmpty();
-    }
+  /** The result of a round without a barrier. */
+  private static final class PartialRound {
+    final List<Integer> slowIds = new ArrayList<>();
+    final List<Integer> fastIds = new ArrayList<>();
+    long durationMillis;
+    long debtMillis;
   }
 
   private final Gateway gateway;
   private final ReadSender sender;
   private final boolean recordsTombstones;
+
+  /** Whether the partitions have reported their debt for the current global barrier. */
+  private boolean isDebtReported;
 
   BarrierTimestamp(Gateway gateway, ReadSender sender, boolean recordsTombstones) {
     this.recordsTombstones = recordsTombstones;
@@ -83,67 +98,73 @@ public final class BarrierTimestamp {
   }
 
   Promise<Long> chooseTimestamp() {
-
-    long roundMillis = gateway.roundMonitor().takeFencedRoundMillis();
-    return roundMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS
-        ? runBarrierRounds(0, roundMillis)
-        : chooseWithBarrier(0);
+    return chooseWithBarrier(0);
   }
 
-  /** As {@link #chooseTimestamp}, for {@code partitionIds} and the rows of {@code entries} only. */
-  Promise<Long> choosePartialTimestamp(List<Integer> partitionIds, BarrierEntries entries) {
+  /**
+   * As {@link #chooseTimestamp}, for {@code partitionIds} and the rows of {@code entries} only.
+   * Yields nothing if the rounds are too slow for a barrier that blocks commits.
+   */
+  Promise<OptionalLong> choosePartialTimestamp(List<Integer> partitionIds, BarrierEntries entries) {
     return chooseWithPartialBarrier(partitionIds, entries, 0);
   }
 
-  private Promise<Long> chooseWithPartialBarrier(
+  private Promise<OptionalLong> chooseWithPartialBarrier(
       List<Integer> partitionIds, BarrierEntries entries, int attemptIndex) {
-    if (attemptIndex == MAX_ATTEMPT_COUNT) {
-      return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
-    }
-    // One slow round may only have met a pause or a retransmission, so a second one follows.
     return measurePartialRound(partitionIds)
-        .then(round -> round.isSlow() ? measurePartialRound(partitionIds) : Promise.of(round))
         .then(
-            round ->
-                (round.isSlow() ? awaitBarrierPeriod(round.durationMillis) : Promise.done())
-                    .then(_ -> runPartialBarrier(round, entries, attemptIndex)))
-        .then(
-            timestamp ->
-                timestamp == EXPIRED
-                    ? chooseWithPartialBarrier(partitionIds, entries, attemptIndex + 1)
-                    : Promise.of(timestamp));
+            round -> {
+              long timeoutMillis =
+                  Math.min(
+                      computeTimeoutMillis(attemptIndex, round.durationMillis),
+                      MAX_PARTIAL_TIMEOUT_MILLIS);
+              return sender
+                  .interruptOnCancel(gateway.roundMonitor().awaitBarrierPeriod(round.debtMillis))
+                  .then(_ -> runPartialBarrier(round, entries, timeoutMillis))
+                  .then(
+                      timestamp -> {
+                        if (timestamp != EXPIRED) {
+                          return Promise.of(OptionalLong.of(timestamp));
+                        }
+                        return timeoutMillis == MAX_PARTIAL_TIMEOUT_MILLIS
+                            ? Promise.of(OptionalLong.empty())
+                            : chooseWithPartialBarrier(partitionIds, entries, attemptIndex + 1);
+                      });
+            });
   }
 
-  /** A round without a barrier finds the slow partitions, and fails if one is unavailable. */
+  /** Finds the slow partitions and the highest debt, and fails if a partition is unavailable. */
   private Promise<PartialRound> measurePartialRound(List<Integer> partitionIds) {
     long startMillis = gateway.loop().getMonotonicMillis();
-    var slowIds = new ArrayList<Integer>();
-    var fastIds = new ArrayList<Integer>();
+    var round = new PartialRound();
+    PartitionRequest.Read<?> request =
+        createRequest(supportsArbiters() ? new ReadTime.BarrierProbe() : ReadTime.LATEST);
     return Parallel.map(
             partitionIds,
             partitionIds.size(),
             id ->
                 sender
-                    .send(id, createRequest(ReadTime.LATEST))
+                    .send(id, request)
                     .map(
-                        _ -> {
-                          long elapsedMillis = gateway.loop().getMonotonicMillis() - startMillis;
-                          (elapsedMillis > MAX_FAST_PARTIAL_ROUND_MILLIS ? slowIds : fastIds)
-                              .add(id);
-                          return elapsedMillis;
+                        response -> {
+                          round.durationMillis = gateway.loop().getMonotonicMillis() - startMillis;
+                          boolean isSlow = round.durationMillis > MAX_FAST_PARTIAL_ROUND_MILLIS;
+                          (isSlow ? round.slowIds : round.fastIds).add(id);
+                          if (response instanceof PartitionResponse.BarrierDebt(long debtMillis)) {
+                            round.debtMillis = Math.max(round.debtMillis, debtMillis);
+                          } else if (isSlow) {
+                            round.debtMillis = DEBT_PER_DURATION * round.durationMillis;
+                          }
+                          return Unit.VALUE;
                         }))
-        .map(
-            durationsMillis ->
-                new PartialRound(slowIds, fastIds, Collections.max(durationsMillis)));
+        .map(_ -> round);
   }
 
   /** Opens the barrier at the slow partitions first, so no commit of the others waits for them. */
   private Promise<Long> runPartialBarrier(
-      PartialRound round, BarrierEntries entries, int attemptIndex) {
+      PartialRound round, BarrierEntries entries, long timeoutMillis) {
     TransactionId id = gateway.committer().createTransactionId();
-    var open =
-        new ReadTime.OpenBarrier(
-            id, computeTimeoutMillis(attemptIndex, round.durationMillis), recordsTombstones);
+    var open = new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones);
     var partitionIds = new LinkedHashSet<>(round.fastIds);
     partitionIds.addAll(round.slowIds);
     entries.clear();
@@ -189,77 +210,72 @@ public final class BarrierTimestamp {
     if (attemptIndex == MAX_ATTEMPT_COUNT) {
       return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
     }
-    if (!gateway.roundMonitor().isSlow()) {
-      return runBarrierRounds(attemptIndex, 0);
-    }
-    return estimateRoundMillis()
+    return sender
+        .interruptOnCancel(gateway.roundMonitor().awaitRecordedDebt())
         .then(
-            roundMillis ->
-                awaitBarrierPeriod(roundMillis)
-                    .then(_ -> runBarrierRounds(attemptIndex, roundMillis)));
-  }
-
-  /** One slow round may only have waited for an election or a pause, so a second one follows. */
-  private Promise<Long> estimateRoundMillis() {
-    return measureRoundMillis()
-        .then(
-            firstMillis ->
-                firstMillis <= RoundMonitor.MAX_FAST_ROUND_MILLIS
-                    ? Promise.of(firstMillis)
-                    : measureRoundMillis()
-                        .map(secondMillis -> Math.min(firstMillis, secondMillis)));
-  }
-
-  /** Runs a round without a barrier. Fails if a partition is unavailable, but ignores its fence. */
-  private Promise<Long> measureRoundMillis() {
-    long startMillis = gateway.loop().getMonotonicMillis();
-    return runRound(ReadTime.LATEST, _ -> 0)
-        .map(_ -> gateway.loop().getMonotonicMillis() - startMillis);
-  }
-
-  /**
-   * Delays a slow barrier until the hybrid clock is a multiple of its period. Periods are powers of
-   * two, so the barriers of all gateways coincide, and commits run freely between them.
-   */
-  private Promise<Unit> awaitBarrierPeriod(long roundMillis) {
-    if (roundMillis <= RoundMonitor.MAX_FAST_ROUND_MILLIS) {
-      return Promise.done();
-    }
-    long periodMillis =
-        Math.min(2 * Long.highestOneBit(MIN_ROUNDS_PER_PERIOD * roundMillis), MAX_PERIOD_MILLIS);
-    long clockMillis =
-        TimeUnit.MICROSECONDS.toMillis(gateway.clock().nextTimestamp() >> HybridClock.LOGICAL_BITS);
-    return sender.interruptOnCancel(
-        gateway.loop().sleep(Math.floorMod(-clockMillis, periodMillis)));
-  }
-
-  /** {@code roundMillis} is the expected duration of a round. A barrier lasts for up to two. */
-  private Promise<Long> runBarrierRounds(int attemptIndex, long roundMillis) {
-    TransactionId id = gateway.committer().createTransactionId();
-    long timeoutMillis = computeTimeoutMillis(attemptIndex, roundMillis);
-    long startMillis = gateway.loop().getMonotonicMillis();
-    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones))
-        .andFinally(() -> logSlowBarrier(startMillis, timeoutMillis))
-        .then(timestamp -> runRound(new ReadTime.CloseBarrier(id, timestamp)))
-        .recover(
-            failure -> {
-              abandonBarrier(id);
-              if (failure instanceof RetryException retry
-                  && (retry.getReason() == RetryException.Reason.STALE_CATALOG
-                      || retry.getReason() == RetryException.Reason.PARTITION_BEHIND)) {
-                gateway.roundMonitor().setFencedRoundMillis(roundMillis);
+            _ -> {
+              if (!supportsArbiters() || (attemptIndex == 0 && !gateway.roundMonitor().isSlow())) {
+                long roundMillis = gateway.roundMonitor().getLastRoundMillis();
+                return runBarrierRounds(computeTimeoutMillis(attemptIndex, roundMillis), null);
               }
-              return Promise.failed(failure);
+              long timeoutMillis =
+                  Math.min(INITIAL_ARBITER_TIMEOUT_MILLIS << attemptIndex, MAX_TIMEOUT_MILLIS);
+              return new BarrierArbiters(gateway)
+                  .selectArbiter(timeoutMillis)
+                  .then(
+                      arbiter ->
+                          runBarrierRounds(ARBITER_TIMEOUTS_PER_BARRIER * timeoutMillis, arbiter));
             })
         .then(
             timestamp ->
                 timestamp == EXPIRED ? chooseWithBarrier(attemptIndex + 1) : Promise.of(timestamp));
   }
 
-  private void logSlowBarrier(long startMillis, long timeoutMillis) {
-    long delayMillis = Math.min(timeoutMillis, gateway.loop().getMonotonicMillis() - startMillis);
-    if (delayMillis >= MIN_LOGGED_DELAY_MILLIS) {
-      LOGGER.info("a global snapshot has delayed commits for up to delayMillis={}", delayMillis);
+  private boolean supportsArbiters() {
+    return gateway.clusterVersion().isActive(ClusterFeature.BARRIER_ARBITERS);
+  }
+
+  /** Yields the timestamp, or {@link #EXPIRED}. */
+  private Promise<Long> runBarrierRounds(long timeoutMillis, @Nullable BarrierArbiter arbiter) {
+    TransactionId id = gateway.committer().createTransactionId();
+    long startMillis = gateway.loop().getMonotonicMillis();
+    isDebtReported = false;
+    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones, arbiter))
+        .then(
+            clock ->
+                arbiter == null
+                    ? Promise.of(OptionalLong.of(clock))
+                    : new BarrierArbiters(gateway).fetchTimestamp(arbiter))
+        .then(
+            timestamp -> {
+              if (timestamp.isEmpty()) {
+                abandonBarrier(id);
+                return Promise.of(EXPIRED);
+              }
+              return runRound(new ReadTime.CloseBarrier(id, timestamp.getAsLong()));
+            })
+        .handle(
+            timestamp -> {
+              recordBarrier(gateway.loop().getMonotonicMillis() - startMillis, arbiter, timestamp);
+              return Promise.of(timestamp);
+            },
+            failure -> {
+              abandonBarrier(id);
+              return Promise.failed(failure);
+            });
+  }
+
+  private void recordBarrier(
+      long durationMillis, @Nullable BarrierArbiter arbiter, long timestamp) {
+    if (!isDebtReported && durationMillis > 2 * RoundMonitor.MAX_FAST_ROUND_MILLIS) {
+      gateway.roundMonitor().recordDebt(DEBT_PER_DURATION * durationMillis);
+    }
+    if (durationMillis >= MIN_LOGGED_DURATION_MILLIS) {
+      LOGGER.info(
+          "the barrier of a global snapshot took durationMillis={}: arbiter={}, hasExpired={}",
+          durationMillis,
+          arbiter,
+          timestamp == EXPIRED);
     }
   }
 
@@ -289,16 +305,10 @@ public final class BarrierTimestamp {
 
   /**
    * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
+   * Those that are known to be slow open a barrier first, so that no commit of the others waits for
+   * them.
    */
   private Promise<Long> runRound(ReadTime time) {
-    return runRound(time, this::getTimestamp);
-  }
-
-  /**
-   * {@code timestampReader} gets the response of each partition that is asked by itself. Those that
-   * are known to be slow open a barrier first, so that no commit of the others waits for them.
-   */
-  private Promise<Long> runRound(ReadTime time, ToLongFunction<ReadResponse> timestampReader) {
     sender.throwIfCancelled();
     var slowIds = new ArrayList<Integer>();
     var fastIds = new ArrayList<Integer>();
@@ -308,17 +318,12 @@ public final class BarrierTimestamp {
       (isSlow ? slowIds : fastIds).add(id);
     }
     Promise<Long> round =
-        askEachPartition(slowIds, time, timestampReader, 0)
-            .then(timestamp -> askEachLoop(fastIds, time, timestampReader, timestamp));
+        askEachPartition(slowIds, time, 0).then(timestamp -> askEachLoop(fastIds, time, timestamp));
     return gateway.roundMonitor().monitorRound(round);
   }
 
   /** As {@link #askEachPartition}, which only the partitions that an answer omits still need. */
-  private Promise<Long> askEachLoop(
-      List<Integer> partitionIds,
-      ReadTime time,
-      ToLongFunction<ReadResponse> timestampReader,
-      long minTimestamp) {
+  private Promise<Long> askEachLoop(List<Integer> partitionIds, ReadTime time, long minTimestamp) {
     return sendMergedRound(partitionIds, time)
         .then(
             answers -> {
@@ -328,22 +333,20 @@ public final class BarrierTimestamp {
                 omittedIds.addAll(answer.omittedIds());
                 if (answer.page() != null) {
                   sender.recordConfirmation();
+                  isDebtReported |= time instanceof ReadTime.CloseBarrier && supportsArbiters();
+                  gateway.roundMonitor().recordDebt(answer.barrierDebtMillis());
                   timestamp = Math.max(timestamp, answer.page().timestamp());
                 }
               }
-              return askEachPartition(omittedIds, time, timestampReader, timestamp);
+              return askEachPartition(omittedIds, time, timestamp);
             });
   }
 
   /** Yields the highest of {@code minTimestamp} and the timestamps of {@code partitionIds}. */
   private Promise<Long> askEachPartition(
-      List<Integer> partitionIds,
-      ReadTime time,
-      ToLongFunction<ReadResponse> timestampReader,
-      long minTimestamp) {
+      List<Integer> partitionIds, ReadTime time, long minTimestamp) {
     PartitionRequest.Read<?> request = createRequest(time);
-    return Parallel.map(
-            partitionIds, id -> sender.send(id, request).map(timestampReader::applyAsLong))
+    return Parallel.map(partitionIds, id -> sender.send(id, request).map(this::getTimestamp))
         .map(timestamps -> timestamps.stream().reduce(minTimestamp, Math::max));
   }
 

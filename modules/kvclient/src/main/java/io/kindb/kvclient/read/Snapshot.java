@@ -3,6 +3,7 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.KeyCodec;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
@@ -29,6 +30,9 @@ public final class Snapshot {
 
   /** Each attempt may read a partition that the barrier of the previous ones does not cover. */
   private static final int GLOBAL_TIMESTAMP_RESTART_COUNT = 8;
+
+  /** A wider barrier costs commits more than a global one, which is shared and has an arbiter. */
+  private static final int MAX_PARTIAL_BARRIER_PARTITION_COUNT = 200;
 
   /** A statement that loses its history after this long needs a pin. */
   private static final long MAX_UNPINNED_MILLIS = 10_000;
@@ -271,9 +275,16 @@ public final class Snapshot {
     observedClocks.clear();
     coveredRanges = List.of();
     readSet.recordRestart();
-    if (++restartCount >= GLOBAL_TIMESTAMP_RESTART_COUNT) {
+    if (++restartCount >= GLOBAL_TIMESTAMP_RESTART_COUNT
+        || (isBarrierRequired() && !allowsPartialBarrier())) {
       restartWithGlobalTimestamp();
     }
+  }
+
+  private boolean allowsPartialBarrier() {
+    List<Integer> partitionIds = readSet.listPartitionIds();
+    return partitionIds.size() < MAX_PARTIAL_BARRIER_PARTITION_COUNT
+        && !partitionIds.contains(KeyCodec.ANY_PARTITION);
   }
 
   /**

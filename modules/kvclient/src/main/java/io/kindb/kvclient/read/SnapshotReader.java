@@ -2,7 +2,6 @@ package io.kindb.kvclient.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
@@ -20,8 +19,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,19 +169,16 @@ final class SnapshotReader {
                 ? readSet.getEarlierEntryScans()
                 : List.of(),
             1 << (target.getRestartCount() - 1));
-    List<Integer> partitionIds =
-        readIds.contains(KeyCodec.ANY_PARTITION)
-            ? IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList()
-            : readIds;
     Promise<Unit> barrier =
         new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
-            .choosePartialTimestamp(partitionIds, entries)
+            .choosePartialTimestamp(readIds, entries)
             .map(
                 timestamp -> {
+                  if (timestamp.isEmpty()) {
+                    throw sender.restart(target::restartWithGlobalTimestamp);
+                  }
                   target.useBarrierTimestamp(
-                      timestamp,
-                      Stream.concat(readIds.stream(), partitionIds.stream()).toList(),
-                      entries.getCoveredRanges());
+                      timestamp.getAsLong(), readIds, entries.getCoveredRanges());
                   return Unit.VALUE;
                 });
     target.setPendingTimestamp(barrier);

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,9 @@ public final class Leadership {
     final List<Runnable> callbacks = new ArrayList<>(2);
     long index;
   }
+
+  /** An encoded entry that is proposed once {@code gate} is done, and all earlier entries are. */
+  private record GatedProposal(Proposal proposal, byte[] command, Promise<Unit> gate) {}
 
   public final LoopContext context;
   public final long term;
@@ -90,6 +94,8 @@ public final class Leadership {
   private final GuardedLoop loop;
   private final Runnable failureHandler;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
+  private final ArrayDeque<GatedProposal> gatedProposals = new ArrayDeque<>(0);
+  private Supplier<Promise<Unit>> proposalGate = Promise::done;
   private final Set<MemoryReservation> reservations = new LinkedHashSet<>();
   private boolean active = true;
 
@@ -235,13 +241,43 @@ public final class Leadership {
   public void flushProposals() {
     Proposal proposal = nextProposal;
     nextProposal = null;
-    if (active && proposal != null) {
-      proposal.index =
-          replica.propose(
-              PartitionFormat.encodeEffects(
-                  context.runtime().getClusterVersion(),
-                  stampsEntries ? prependStamp(proposal.effects) : proposal.effects));
-      proposals.add(proposal);
+    if (!active || proposal == null) {
+      return;
+    }
+    byte[] command =
+        PartitionFormat.encodeEffects(
+            context.runtime().getClusterVersion(),
+            stampsEntries ? prependStamp(proposal.effects) : proposal.effects);
+    Promise<Unit> gate = proposalGate.get();
+    proposals.add(proposal);
+    if (gate.isDone() && !hasGatedProposals()) {
+      proposal.index = replica.propose(command);
+    } else {
+      gatedProposals.add(new GatedProposal(proposal, command, gate));
+      gate.onValue(_ -> runGuarded(() -> proposeGatedEntries(/* ignoresGates= */ false)));
+    }
+  }
+
+  /** Each later entry waits for a promise of {@code gate}, which is called after its encoding. */
+  public void setProposalGate(Supplier<Promise<Unit>> gate) {
+    proposalGate = gate;
+  }
+
+  public boolean hasGatedProposals() {
+    return !gatedProposals.isEmpty();
+  }
+
+  /** Proposes the entries that still wait for their gates. */
+  public void releaseGatedProposals() {
+    proposeGatedEntries(/* ignoresGates= */ true);
+  }
+
+  private void proposeGatedEntries(boolean ignoresGates) {
+    while (active
+        && hasGatedProposals()
+        && (ignoresGates || gatedProposals.getFirst().gate.isDone())) {
+      GatedProposal gated = gatedProposals.remove();
+      gated.proposal.index = replica.propose(gated.command);
     }
   }
 

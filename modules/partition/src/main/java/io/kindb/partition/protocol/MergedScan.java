@@ -36,10 +36,17 @@ public record MergedScan(
 
   /**
    * {@code page} is null unless every partition but {@code omittedIds} has answered with a page.
+   *
+   * @param barrierDebtMillis if the scan closes a barrier, the highest {@link
+   *     PartitionResponse.BarrierDebt} of the partitions
    */
-  public record Answer(int loopCount, @Nullable Page page, @Since(5) List<Integer> omittedIds) {
+  public record Answer(
+      int loopCount,
+      @Nullable Page page,
+      @Since(5) List<Integer> omittedIds,
+      @Since(6) long barrierDebtMillis) {
     public static Answer omitAll(List<Integer> partitionIds) {
-      return new Answer(/* loopCount= */ 0, null, partitionIds);
+      return new Answer(/* loopCount= */ 0, null, partitionIds, /* barrierDebtMillis= */ 0);
     }
   }
 
@@ -61,7 +68,8 @@ public record MergedScan(
   }
 
   /** {@code responses} are those to {@link #createBatch}. */
-  public Answer createAnswer(int loopCount, List<@Nullable PartitionResponse> responses) {
+  public Answer createAnswer(
+      int loopCount, List<@Nullable PartitionResponse> responses, long barrierDebtMillis) {
     var includedResponses = new ArrayList<@Nullable PartitionResponse>(responses.size());
     var omittedIds = new ArrayList<Integer>(0);
     for (int index = 0; index < responses.size(); index++) {
@@ -74,7 +82,8 @@ public record MergedScan(
     return new Answer(
         loopCount,
         includedResponses.isEmpty() ? null : combinePages(includedResponses),
-        omittedIds);
+        omittedIds,
+        barrierDebtMillis);
   }
 
   private @Nullable Page combinePages(List<@Nullable PartitionResponse> responses) {

@@ -118,6 +118,11 @@ public sealed interface PartitionResponse {
   @Tag(71)
   record Overloaded() implements ReadResponse, LockResponse, StepResponse {}
 
+  /** For {@code debtMillis}, barriers have exceeded their share of the partition's time. */
+  @Tag(73)
+  @Since(6)
+  record BarrierDebt(long debtMillis) implements ReadResponse {}
+
   /** The first result of a read needs a {@code maxBytes} of at least {@code requiredBytes}. */
   @Tag(70)
   record TooLarge(int requiredBytes) implements RowsResult, PageResult {}

@@ -2,6 +2,7 @@ package io.kindb.partition.protocol;
 
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** The state that a read sees. Every read first waits for the prepared writes that it may need. */
 public sealed interface ReadTime {
@@ -37,11 +38,21 @@ public sealed interface ReadTime {
    * prepared ones, instead of waiting for them.
    *
    * @param recordsTombstones whether the snapshot will be pinned with its tombstones
+   * @param arbiter if not null, commits wait only for that node. It needs a barrier at all
+   *     partitions, because each vote of a commit must reach it
    */
   @Tag(4)
   @Since(4)
-  record OpenBarrier(TransactionId id, long timeoutMillis, boolean recordsTombstones)
-      implements ReadTime {}
+  record OpenBarrier(
+      TransactionId id,
+      long timeoutMillis,
+      boolean recordsTombstones,
+      @Since(6) @Nullable BarrierArbiter arbiter)
+      implements ReadTime {
+    public OpenBarrier(TransactionId id, long timeoutMillis, boolean recordsTombstones) {
+      this(id, timeoutMillis, recordsTombstones, null);
+    }
+  }
 
   /**
    * As a certain {@link Snapshot}, once every partition has opened the barrier {@code id}. The
@@ -50,4 +61,9 @@ public sealed interface ReadTime {
   @Tag(5)
   @Since(4)
   record CloseBarrier(TransactionId id, long timestamp) implements ReadTime {}
+
+  /** Reads nothing, and ignores the fence. The response is {@code BarrierDebt}. */
+  @Tag(6)
+  @Since(6)
+  record BarrierProbe() implements ReadTime {}
 }

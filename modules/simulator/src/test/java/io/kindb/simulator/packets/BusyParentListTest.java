@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.MergedScan;
-import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -87,10 +87,9 @@ class BusyParentListTest {
   }
 
   private static boolean isRoundBeforeBarrier(Object request) {
-    return request instanceof PartitionRequest.Envelope envelope
-        && envelope.request() instanceof PartitionRequest.GetRows read
-        && read.keys().isEmpty()
-        && read.time().equals(ReadTime.LATEST);
+    return request instanceof ReadBatch batch
+        && batch.items().stream()
+            .anyMatch(item -> item.request().time() instanceof ReadTime.BarrierProbe);
   }
 
   private void startWriters(int roundTripMillis, int writerCount) {

@@ -5,4 +5,8 @@ import io.kindb.partition.read.ReadAdmission;
 import io.kindb.runtime.NodeRuntime;
 
 /** What the reads of one event loop's partitions share. */
-public record ReadContext(NodeRuntime runtime, PinRegistry pins, ReadAdmission readAdmission) {}
+public record ReadContext(
+    NodeRuntime runtime,
+    PinRegistry pins,
+    ReadAdmission readAdmission,
+    ClockExchanger clockExchanger) {}

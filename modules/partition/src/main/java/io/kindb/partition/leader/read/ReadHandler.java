@@ -38,7 +38,7 @@ public final class ReadHandler {
     this.context = context;
     this.fence = fence;
     hasTombstone = key -> leadership.state.findTombstone(key) != null;
-    barriers = new SnapshotBarriers(leadership.context.loop(), leadership.nextTimestamp());
+    barriers = new SnapshotBarriers(leadership, context.clockExchanger());
     tombstoneHistory = new TombstoneHistory(leadership);
     pinHandler = new PinHandler(leadership, context.pins(), fence, barriers, tombstoneHistory);
   }
@@ -67,6 +67,10 @@ public final class ReadHandler {
   }
 
   public Promise<PartitionResponse> read(PartitionRequest.Read<?> request) {
+    if (request.time() instanceof ReadTime.BarrierProbe) {
+      return leadership.confirmResponse(
+          new PartitionResponse.BarrierDebt(barriers.computeDebtMillis()));
+    }
     Promise<Unit> adoption = barriers.findPendingAdoption(request.time());
     if (adoption != null) {
       return adoption.then(_ -> read(request));
@@ -90,6 +94,9 @@ public final class ReadHandler {
    */
   @Nullable PartitionResponse readWithoutWaiting(
       NonBlockingReader storage, PartitionRequest.Read<?> request) {
+    if (request.time() instanceof ReadTime.BarrierProbe) {
+      return new PartitionResponse.BarrierDebt(barriers.computeDebtMillis());
+    }
     if (barriers.findPendingAdoption(request.time()) != null) {
       return null;
     }

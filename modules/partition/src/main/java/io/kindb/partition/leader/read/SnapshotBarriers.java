@@ -1,5 +1,7 @@
 package io.kindb.partition.leader.read;
 
+import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.protocol.BarrierArbiter;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
@@ -7,26 +9,58 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays commits between the two rounds of a global snapshot, so that the snapshot is the state at
- * one instant, the end of its first round, whatever the clocks show (I6).
+ * Orders commits between the two rounds of a snapshot, so that the snapshot is the state at one
+ * instant between them, whatever the clocks show (I6).
  *
- * <p>A commit that arrives after that instant waits for the second round, which raises the clock,
- * so it follows the snapshot. A commit that votes after the first round has read the clock is not
- * announced before that instant. Each wait is only for the barriers that are open at its start, so
- * overlapping snapshots starve no commit.
+ * <p>A <i>blocking</i> barrier's instant is the end of its first round. A commit that arrives after
+ * that instant waits for the second round, which raises the clock, so it follows the snapshot. A
+ * commit that votes after the first round has read the clock is not announced before that instant.
  *
- * <p>Barriers continue across a leadership transfer. None is opened, closed or expired until the
+ * <p>A barrier with an {@link BarrierArbiter arbiter} has the instant at which that node's clock
+ * gives the timestamp. A commit exchanges clocks with the arbiter before its vote, so it follows
+ * the snapshot if it began later. Each log entry waits for another exchange before it is proposed,
+ * so the snapshot includes whatever anyone has learned earlier.
+ *
+ * <p>Each wait is only for the barriers that are open at its start, so overlapping snapshots starve
+ * no commit.
+ *
+ * <p>Barriers continue across a leadership transfer. None is opened, closed or timed out until the
  * log has invalidated the handover, because until then another leader may adopt it too.
  */
 public final class SnapshotBarriers {
-  private record Barrier(
-      ReadTime.OpenBarrier request, Promise<Unit> removed, EventLoop.@Nullable Timer timeout) {}
+  /** A blocking barrier that is shorter does not count against the {@link BarrierBudget}. */
+  private static final long FREE_BARRIER_MILLIS = 10;
 
+  /** A barrier with an arbiter counts from its first longer exchange. A commit needs two. */
+  private static final long FREE_EXCHANGE_MILLIS = FREE_BARRIER_MILLIS / 2;
+
+  private static final class Barrier {
+    final ReadTime.OpenBarrier request;
+    final Promise<Unit> removed = new Promise<>();
+    EventLoop.@Nullable Timer timeout;
+
+    /** The time from which the barrier counts against the budget. */
+    long delayStartMillis = Long.MAX_VALUE;
+
+    Barrier(ReadTime.OpenBarrier request) {
+      this.request = request;
+    }
+
+    boolean isBlocking() {
+      return request.arbiter() == null;
+    }
+  }
+
+  private final Leadership leadership;
   private final EventLoop loop;
+  private final ClockExchanger exchanger;
+  private final BarrierBudget budget = new BarrierBudget();
   private final Map<TransactionId, Barrier> barriersById = new LinkedHashMap<>();
 
   /**
@@ -36,9 +70,12 @@ public final class SnapshotBarriers {
 
   private Promise<Unit> adoption = Promise.done();
 
-  SnapshotBarriers(EventLoop loop, long leadershipStartTimestamp) {
-    this.loop = loop;
-    watermark = leadershipStartTimestamp;
+  SnapshotBarriers(Leadership leadership, ClockExchanger exchanger) {
+    this.leadership = leadership;
+    this.exchanger = exchanger;
+    loop = leadership.context.loop();
+    watermark = leadership.nextTimestamp();
+    leadership.setProposalGate(() -> awaitBarriers(barrier -> !barrier.isBlocking()));
   }
 
   public boolean hasOpenBarrier() {
@@ -49,9 +86,26 @@ public final class SnapshotBarriers {
     return barriersById.containsKey(id);
   }
 
+  /** Returns the {@linkplain BarrierBudget#getDebtMillis debt}, with that of the open barriers. */
+  public long computeDebtMillis() {
+    recordDelay(Long.MAX_VALUE);
+    return budget.getDebtMillis(loop.getMonotonicMillis());
+  }
+
+  /**
+   * Proposes the entries that wait for an arbiter, because a handover must follow them in the log.
+   * Their barriers expire.
+   */
+  public void releaseProposals() {
+    if (leadership.hasGatedProposals()) {
+      listBarriers(barrier -> !barrier.isBlocking()).forEach(this::expireBarrier);
+      leadership.releaseGatedProposals();
+    }
+  }
+
   public Effect.Barriers createImage() {
     return new Effect.Barriers(
-        watermark, barriersById.values().stream().map(Barrier::request).toList());
+        watermark, barriersById.values().stream().map(barrier -> barrier.request).toList());
   }
 
   /**
@@ -61,14 +115,11 @@ public final class SnapshotBarriers {
    */
   public void adoptImage(Effect.Barriers image, Promise<?> invalidation) {
     watermark = image.watermark();
-    for (ReadTime.OpenBarrier request : image.openBarriers()) {
-      barriersById.put(request.id(), new Barrier(request, new Promise<>(), null));
-    }
+    image.openBarriers().forEach(this::addBarrier);
     adoption =
         invalidation.map(
             _ -> {
-              barriersById.replaceAll(
-                  (_, barrier) -> startTimeout(barrier.request, barrier.removed));
+              barriersById.values().forEach(this::startTimeout);
               return Unit.VALUE;
             });
   }
@@ -85,7 +136,7 @@ public final class SnapshotBarriers {
   void openBarrier(ReadTime.OpenBarrier request) {
     TransactionId id = request.id();
     if (id.timestamp() > watermark && !barriersById.containsKey(id)) {
-      barriersById.put(id, startTimeout(request, new Promise<>()));
+      startTimeout(addBarrier(request));
     }
   }
 
@@ -97,27 +148,81 @@ public final class SnapshotBarriers {
     return removeBarrier(id) || id.timestamp() > watermark;
   }
 
-  /** Yields {@code value} when the barriers that are open now have been closed or have expired. */
-  public <T> Promise<T> passBarriers(T value) {
+  /** Completes when a commit that arrives now may vote. */
+  public Promise<Unit> awaitVotePermission() {
+    return awaitBarriers(_ -> true);
+  }
+
+  /** Yields {@code value} when the blocking barriers that are open now have ended. */
+  public <T> Promise<T> passBlockingBarriers(T value) {
     return barriersById.isEmpty()
         ? Promise.of(value)
-        : Promise.all(barriersById.values().stream().map(Barrier::removed).toList())
-            .map(_ -> value);
+        : awaitBarriers(Barrier::isBlocking).map(_ -> value);
   }
 
-  private Barrier startTimeout(ReadTime.OpenBarrier request, Promise<Unit> removed) {
-    return new Barrier(
-        request,
-        removed,
-        loop.schedule(request.timeoutMillis(), () -> expireBarrier(request.id())));
+  private Promise<Unit> awaitBarriers(Predicate<Barrier> filter) {
+    return barriersById.isEmpty()
+        ? Promise.done()
+        : Promise.all(listBarriers(filter).stream().map(this::awaitBarrier).toList())
+            .map(_ -> Unit.VALUE);
   }
 
-  private void expireBarrier(TransactionId id) {
-    watermark = Math.max(watermark, id.timestamp());
-    removeBarrier(id);
+  private List<Barrier> listBarriers(Predicate<Barrier> filter) {
+    return barriersById.values().stream().filter(filter).toList();
+  }
+
+  /** Completes when {@code barrier} has ended, or after an exchange with its arbiter. */
+  private Promise<Unit> awaitBarrier(Barrier barrier) {
+    BarrierArbiter arbiter = barrier.request.arbiter();
+    if (arbiter == null) {
+      return barrier.removed;
+    }
+    var passed = new Promise<Unit>();
+    long startMillis = loop.getMonotonicMillis();
+    Promise.Callback<Unit> removalCallback = (_, _) -> passed.complete(Unit.VALUE);
+    barrier.removed.onComplete(removalCallback);
+    exchanger
+        .exchangeClocks(arbiter)
+        .onValue(
+            isExchanged -> {
+              if (isExchanged) {
+                barrier.removed.removeCallback(removalCallback);
+                passed.complete(Unit.VALUE);
+              } else {
+                adoption.onValue(_ -> expireBarrier(barrier));
+              }
+            });
+    return passed.andFinally(
+        () -> {
+          if (loop.getMonotonicMillis() > startMillis + FREE_EXCHANGE_MILLIS) {
+            barrier.delayStartMillis = Math.min(barrier.delayStartMillis, startMillis);
+            recordDelay(startMillis);
+          }
+        });
+  }
+
+  private Barrier addBarrier(ReadTime.OpenBarrier request) {
+    var barrier = new Barrier(request);
+    if (barrier.isBlocking()) {
+      barrier.delayStartMillis = loop.getMonotonicMillis();
+    }
+    barriersById.put(request.id(), barrier);
+    return barrier;
+  }
+
+  private void startTimeout(Barrier barrier) {
+    barrier.timeout = loop.schedule(barrier.request.timeoutMillis(), () -> expireBarrier(barrier));
+  }
+
+  private void expireBarrier(Barrier barrier) {
+    TransactionId id = barrier.request.id();
+    if (removeBarrier(id)) {
+      watermark = Math.max(watermark, id.timestamp());
+    }
   }
 
   private boolean removeBarrier(TransactionId id) {
+    recordDelay(Long.MAX_VALUE);
     Barrier barrier = barriersById.remove(id);
     if (barrier != null) {
       if (barrier.timeout != null) {
@@ -127,5 +232,17 @@ public final class SnapshotBarriers {
       loop.execute(() -> barrier.removed.complete(Unit.VALUE));
     }
     return barrier != null;
+  }
+
+  /** Counts the time since {@code waitStartMillis}, and that of the open barriers. */
+  private void recordDelay(long waitStartMillis) {
+    long startMillis = waitStartMillis;
+    long nowMillis = loop.getMonotonicMillis();
+    for (Barrier barrier : barriersById.values()) {
+      if (barrier.delayStartMillis < nowMillis - FREE_BARRIER_MILLIS) {
+        startMillis = Math.min(startMillis, barrier.delayStartMillis);
+      }
+    }
+    budget.recordDelay(startMillis, nowMillis);
   }
 }
