@@ -13,6 +13,7 @@ import java.util.TreeSet;
  * @param tableIds the tables of the deleted rows
  * @param undecidedCount see {@link DeletePage#countUndecidedChanges}
  * @param wallClockMicros the least {@link DeletePage#wallClockMicros} that is not 0, or 0
+ * @param referenceTableIds the tables of the references that have a {@link DeletePage.ParentKey}
  */
 public record DeleteSummary(
     TransactionId deleteId,
@@ -22,10 +23,15 @@ public record DeleteSummary(
     long rowCount,
     long referenceCount,
     @Since(6) long undecidedCount,
-    @Since(6) long wallClockMicros) {
+    @Since(6) long wallClockMicros,
+    @Since(6) SortedSet<Integer> referenceTableIds) {
   public static DeleteSummary summarizePage(TransactionId deleteId, DeletePage page) {
     var tableIds = new TreeSet<Integer>();
     page.rows().forEach(row -> tableIds.add(row.tableId()));
+    var referenceTableIds = new TreeSet<Integer>();
+    page.references().stream()
+        .filter(reference -> reference.parent() != null)
+        .forEach(reference -> referenceTableIds.add(reference.tableId()));
     return new DeleteSummary(
         deleteId,
         page.roleId(),
@@ -34,7 +40,8 @@ public record DeleteSummary(
         page.rows().size(),
         page.references().size() - page.countReferences(DeletePage.ParentState.REPLACED),
         page.countUndecidedChanges(),
-        page.wallClockMicros());
+        page.wallClockMicros(),
+        referenceTableIds);
   }
 
   /** Returns the time of the delete, in microseconds since the Unix epoch. */
@@ -54,7 +61,8 @@ public record DeleteSummary(
         rowCount,
         referenceCount,
         undecidedCount,
-        wallClockMicros);
+        wallClockMicros,
+        referenceTableIds);
   }
 
   /** {@code parts} is not empty, and belongs to one delete. */
@@ -64,6 +72,7 @@ public record DeleteSummary(
     }
     var roots = new ArrayList<DeletePage.Root>();
     var tableIds = new TreeSet<Integer>();
+    var referenceTableIds = new TreeSet<Integer>();
     int roleId = 0;
     long rowCount = 0;
     long referenceCount = 0;
@@ -72,6 +81,7 @@ public record DeleteSummary(
     for (DeleteSummary part : parts) {
       roots.addAll(part.roots);
       tableIds.addAll(part.tableIds);
+      referenceTableIds.addAll(part.referenceTableIds);
       roleId = part.roots.isEmpty() ? roleId : part.roleId;
       rowCount += part.rowCount;
       referenceCount += part.referenceCount;
@@ -89,6 +99,7 @@ public record DeleteSummary(
         rowCount,
         referenceCount,
         undecidedCount,
-        wallClockMicros);
+        wallClockMicros,
+        referenceTableIds);
   }
 }

@@ -2,7 +2,6 @@ package io.kindb.simulator.cascade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -256,13 +255,31 @@ class UndoOfBlockTest extends UndoTestBase {
   }
 
   @Test
-  @ExpectedFailure("a delete has no id if the tables of all its rows are gone")
-  void deleteIsListedIfOnlyItsReferencesAreInRemainingTables() {
+  void deleteIsListedAfterALaterMigrationHasReplacedItsTable() {
+    client.query("INSERT INTO projects VALUES (3), (4); INSERT INTO invoices VALUES (3, 3)");
+    client.query("DELETE FROM projects WHERE id = 1");
+    client.query("DELETE FROM projects WHERE id = 3");
+    client.query("DELETE FROM projects WHERE id = 4");
+    client.query("ALTER TABLE projects ADD x serial");
+
+    // No change of the last delete is in a table that remains.
+    assertThat(
+            client.query(
+                "SELECT concat(table_name, key, role_name, ' ', row_count) FROM kindb.deletes"))
+        .containsExactly(List.of("kindb 1"), List.of("kindb 3"));
+    assertThat(planAndUndo())
+        .contains(
+            "skipped 1 reference invoices: its parent in \"projects\" is missing or was skipped (3)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE projects ADD x serial", "DROP TABLE projects CASCADE"})
+  void deleteIsListedIfOnlyItsReferencesAreInRemainingTables(String ddl) {
     client.query("INSERT INTO projects VALUES (3); INSERT INTO invoices VALUES (3, 3)");
-    client.query(
-        "BEGIN; DELETE FROM projects WHERE id = 3; ALTER TABLE projects ADD x serial; COMMIT");
+    client.query("BEGIN; DELETE FROM projects WHERE id = 3; %s; COMMIT".formatted(ddl));
 
     assertThat(countRows("kindb.deletes")).isOne();
+    assertThat(planAndUndo()).anyMatch(line -> line.contains(" 1 reference invoices"));
   }
 
   private void createBookmarks() {

@@ -21,15 +21,84 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the views that have a row for each root of a delete that can be undone. */
 final class DeleteView {
+  /** {@code table} and {@code root} are null if the tables of all roots are gone. */
   private record RootRow(
-      DeleteSummary delete, Table table, DeletePage.Root root, @Nullable String roleName) {}
+      DeleteSummary delete,
+      @Nullable Table table,
+      DeletePage.@Nullable Root root,
+      @Nullable String roleName) {}
+
+  /** Turns the consecutive parts of each delete into rows. */
+  private static final class RowCollector {
+    final ArrayDeque<RootRow> pendingRows = new ArrayDeque<>();
+    private final Schema schema;
+    private final int databaseId;
+    private final Map<Integer, String> roleNamesById =
+        new HashMap<>(Map.of(Privileges.ADMINISTRATOR_ID, Privileges.OWNER_NAME));
+
+    /** The last part of the current delete, and whether one of its parts has had a row. */
+    private @Nullable DeleteSummary current;
+
+    private boolean isCurrentListed;
+
+    RowCollector(Schema schema, int databaseId) {
+      this.schema = schema;
+      this.databaseId = databaseId;
+      schema
+          .getCatalog()
+          .streamObjects(Role.class)
+          .forEach(role -> roleNamesById.put(role.id(), role.name()));
+    }
+
+    /** Returns whether more may follow, which an empty {@code parts} rules out. */
+    boolean addParts(List<DeleteSummary> parts) {
+      if (parts.isEmpty()) {
+        finishDelete();
+      }
+      for (DeleteSummary part : parts) {
+        if (current != null && !current.deleteId().equals(part.deleteId())) {
+          finishDelete();
+        }
+        current = part;
+        for (DeletePage.Root root : part.roots()) {
+          Table table = findTable(root.tableId());
+          if (table != null) {
+            addRow(part, table, root);
+          }
+        }
+      }
+      return !parts.isEmpty();
+    }
+
+    private void finishDelete() {
+      if (current != null
+          && !isCurrentListed
+          && Stream.concat(current.tableIds().stream(), current.referenceTableIds().stream())
+              .anyMatch(tableId -> findTable(tableId) != null)) {
+        addRow(current, null, null);
+      }
+      current = null;
+      isCurrentListed = false;
+    }
+
+    private void addRow(DeleteSummary part, @Nullable Table table, DeletePage.@Nullable Root root) {
+      pendingRows.add(new RootRow(part, table, root, roleNamesById.get(part.roleId())));
+      isCurrentListed = true;
+    }
+
+    private @Nullable Table findTable(int tableId) {
+      TableSchema table = schema.findTable(tableId);
+      return table != null && table.getTable().namespace().databaseId() == databaseId
+          ? table.getTable()
+          : null;
+    }
+  }
 
   private static final int MAX_PAGE_ROW_COUNT = 1_024;
   private static final long MAX_UNIX_MICROS = Long.MAX_VALUE >> HybridClock.LOGICAL_BITS;
@@ -79,15 +148,17 @@ final class DeleteView {
               return listRoots(scanFactory.apply(sources.deletes(), context), rows, context);
             })
         .addColumn("delete_id", SqlType.TEXT, row -> DeleteIds.formatId(row.delete.deleteId()))
-        .addColumn("table_name", SqlType.TEXT, row -> row.table.name())
+        .addColumn("table_name", SqlType.TEXT, row -> row.table == null ? null : row.table.name())
         .addComputedColumn(
             "key",
             SqlType.TEXT,
             (row, context) ->
-                CascadeKeys.formatKey(
-                    row.table,
-                    row.table.decodePrimaryKeyValues(row.root.primaryKeyValues()),
-                    context.getTimeZone()))
+                row.table == null || row.root == null
+                    ? null
+                    : CascadeKeys.formatKey(
+                        row.table,
+                        row.table.decodePrimaryKeyValues(row.root.primaryKeyValues()),
+                        context.getTimeZone()))
         .addColumn(
             "deleted_at",
             SqlType.TIMESTAMPTZ,
@@ -95,39 +166,21 @@ final class DeleteView {
         .addColumn("role_name", SqlType.TEXT, RootRow::roleName)
         .addColumn("row_count", SqlType.BIGINT, row -> row.delete.rowCount())
         .addColumn("reference_count", SqlType.BIGINT, row -> row.delete.referenceCount())
-        .addColumn("schema_name", SqlType.TEXT, row -> row.table.namespace().schemaName());
+        .addColumn(
+            "schema_name",
+            SqlType.TEXT,
+            row -> row.table == null ? null : row.table.namespace().schemaName());
   }
 
   private static Supplier<Promise<List<RootRow>>> listRoots(
       Supplier<Promise<List<DeleteSummary>>> scan, RowAccess rows, EvaluationContext context) {
-    Schema schema = rows.getSchema();
-    var roleNamesById = new HashMap<>(Map.of(Privileges.ADMINISTRATOR_ID, Privileges.OWNER_NAME));
-    schema
-        .getCatalog()
-        .streamObjects(Role.class)
-        .forEach(role -> roleNamesById.put(role.id(), role.name()));
-    var pendingRows = new ArrayDeque<RootRow>();
-    Predicate<List<DeleteSummary>> addRows =
-        deletes -> {
-          for (DeleteSummary delete : deletes) {
-            for (DeletePage.Root root : delete.roots()) {
-              TableSchema table = schema.findTable(root.tableId());
-              if (table != null
-                  && table.getTable().namespace().databaseId()
-                      == context.getNameScope().databaseId()) {
-                pendingRows.add(
-                    new RootRow(
-                        delete, table.getTable(), root, roleNamesById.get(delete.roleId())));
-              }
-            }
-          }
-          return !deletes.isEmpty();
-        };
+    var collector = new RowCollector(rows.getSchema(), context.getNameScope().databaseId());
+    ArrayDeque<RootRow> pendingRows = collector.pendingRows;
     return () ->
         Promise.repeatWhile(
                 () ->
                     pendingRows.isEmpty()
-                        ? rows.interruptOnCancel(scan.get()).map(addRows::test)
+                        ? rows.interruptOnCancel(scan.get()).map(collector::addParts)
                         : Promise.of(false))
             .map(
                 _ ->

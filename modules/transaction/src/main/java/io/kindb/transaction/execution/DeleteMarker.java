@@ -19,7 +19,9 @@ import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.Edges;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +54,52 @@ final class DeleteMarker {
     return buffer
         .runPass(deltas, delta -> markDeletedRow(delta.change()))
         .then(
-            _ -> firstIntent == null ? Promise.done() : markOtherRows(firstIntent, deltas.size()));
+            _ -> {
+              if (firstIntent == null
+                  && state.getTransactionSchema().isStaging()
+                  && hasParentKeys()) {
+                markDiscardedRoot(deltas);
+              }
+              return firstIntent == null
+                  ? Promise.done()
+                  : markOtherRows(firstIntent, deltas.size());
+            });
+  }
+
+  private boolean hasParentKeys() {
+    return state.getGateway().clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
+  }
+
+  /**
+   * If the tables of all deleted rows are gone, a cleared reference still makes this a delete. Its
+   * root needs no key, which no catalog could decode.
+   */
+  private void markDiscardedRoot(List<RowDelta> deltas) {
+    Optional<RowDelta> cleared =
+        deltas.stream().filter(DeleteMarker::hasClearedReference).findFirst();
+    Optional<RowChange> delete =
+        buffer.listChanges().stream()
+            .filter(
+                change ->
+                    isDelete(change)
+                        && change.base() != null
+                        && schema.findTable(change.tableId()) == null)
+            .findFirst();
+    if (cleared.isPresent() && delete.isPresent()) {
+      firstIntent = getIntent(cleared.orElseThrow().change().key());
+      firstIntent
+          .insertedRoots()
+          .add(new DeletePage.Root(delete.orElseThrow().tableId(), new byte[0]));
+    }
+  }
+
+  private static boolean hasClearedReference(RowDelta delta) {
+    Row row = delta.getNewRow();
+    return row != null && IntStream.range(0, row.values().length).anyMatch(row::hasClearingStamp);
   }
 
   private Promise<Unit> markOtherRows(DeleteIntent intent, int deltaCount) {
-    boolean hasParentKeys =
-        state.getGateway().clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
+    boolean hasParentKeys = hasParentKeys();
     boolean mayLackRows = hasParentKeys && (deltaCount < buffer.getSize() || !hasRoot);
     return buffer
         .runPass(mayLackRows ? buffer.listChanges() : List.of(), this::markUnretainedRow)
