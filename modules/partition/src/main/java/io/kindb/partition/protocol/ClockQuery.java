@@ -12,7 +12,7 @@ import io.kindb.runtime.codec.RecordCodec;
 @Since(6)
 public record ClockQuery(long timestamp) {
   public static final Service<ClockQuery, Answer> SERVICE =
-      new Service<>(27, RecordCodec.create(ClockQuery.class), RecordCodec.create(Answer.class));
+      new Service<>(24, RecordCodec.create(ClockQuery.class), RecordCodec.create(Answer.class));
 
   /** {@code restartTimestamp} is that of the node's clock. */
   @Since(6)
