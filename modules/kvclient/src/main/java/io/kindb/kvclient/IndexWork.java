@@ -3,6 +3,7 @@ package io.kindb.kvclient;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;

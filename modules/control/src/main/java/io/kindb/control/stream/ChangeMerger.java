@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.kvclient.Slices;
 import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.ClusterFeature;
@@ -13,6 +12,7 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.kindb.transaction.constraint;
 
-import io.kindb.kvclient.Slices;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,8 +1,5 @@
-package io.kindb.kvclient;
+package io.kindb.runtime;
 
-import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
