@@ -250,7 +250,31 @@ public final class ConstraintChecker {
     }
     var subtreeLocks = new SubtreeLocks(scope, plan);
     Promise<Unit> locked = request.isCommit() ? lockSubtrees(subtreeLocks) : Promise.done();
-    return locked.then(_ -> runProbe(probeRoots, subtreeLocks)).then(_ -> removedKeys.checkKeys());
+    return Promise.all(List.of(locked, refuseWhileLocking(probeRoots, subtreeLocks, locked)))
+        .then(_ -> runProbe(probeRoots, subtreeLocks))
+        .then(_ -> removedKeys.checkKeys());
+  }
+
+  /**
+   * A delete by key with only direct blockers needs a probe after an entry has refused it. That
+   * probe probably refuses it too, and only one that accepts it must follow the root's lock.
+   */
+  private Promise<Unit> refuseWhileLocking(
+      List<RowDelta> roots, SubtreeLocks subtreeLocks, Promise<Unit> locked) {
+    if (deltas.size() != 1 || roots.size() != 1 || !request.isCommit()) {
+      return Promise.done();
+    }
+    RowDelta root = roots.getFirst();
+    if (root.change().kind() != Kind.BLIND_DELETE || isProbeRoot(root, /* optimistic= */ true)) {
+      return Promise.done();
+    }
+    var probe = new DeleteProbe(scope, request, history);
+    probe.addPendingRow(
+        root.table(),
+        root.change().key(),
+        locked.map(_ -> subtreeLocks.decodeRoot(root)),
+        root.change().statementNumber());
+    return Promise.start(probe::run);
   }
 
   /** A root with no blocking edge needs a lock too, since its cascade may exempt a blocker. */

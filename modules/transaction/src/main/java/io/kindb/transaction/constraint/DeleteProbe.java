@@ -86,6 +86,11 @@ final class DeleteProbe {
     addPath(table, new ProbePath.Confirmed(new RowPath(row, null)), statementNumber, 1);
   }
 
+  /** As {@link #addRow}, for a row whose searched edges all reference its primary {@code key}. */
+  void addPendingRow(TableSchema table, byte[] key, Promise<Row> row, int statementNumber) {
+    addPath(table, new ProbePath.PendingRoot(key, row), statementNumber, 1);
+  }
+
   private void addPath(TableSchema table, ProbePath path, int statementNumber, int pathCount) {
     for (Edge edge : table.getChildEdges().reversed()) {
       if (isSearched(edge, statementNumber)) {

@@ -275,12 +275,15 @@ public final class DeletedAncestorCheck {
     RowLockMode mode =
         behavior == DeleteBehavior.NOT_NULL_VIOLATION ? RowLockMode.UPDATE : RowLockMode.KEY_SHARE;
     var evidence = new Evidence(blocker, edge.getForeignKey().childColumnIds());
-    return awaitWriter(evidence, mode)
-        .then(
-            _ ->
-                failUnlessChanged(
-                    listEvidence(path.listRows(), evidence, blockerParents),
-                    createRefusal(edge, behavior, path.getRow(), blocker)));
+    return Promise.all(
+            List.of(
+                Promise.start(() -> awaitWriter(evidence, mode)),
+                Promise.start(
+                    () ->
+                        requireSameKeys(
+                            listEvidence(path.listRows(), evidence, blockerParents),
+                            Reason.CHECK_CONFLICT))))
+        .then(_ -> Promise.failed(createRefusal(edge, behavior, path.getRow(), blocker)));
   }
 
   /**

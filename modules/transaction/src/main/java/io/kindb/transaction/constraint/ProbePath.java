@@ -30,6 +30,19 @@ sealed interface ProbePath {
     }
   }
 
+  /** A deleted row that is still being read. It continues only on edges to its primary key. */
+  record PendingRoot(byte[] key, Promise<Row> row) implements ProbePath {
+    @Override
+    public byte[] computeChildrenPrefix(Edge childEdge) {
+      return Keys.replaceRelation(key, childEdge.getForeignKey().reverseIndexId());
+    }
+
+    @Override
+    public Promise<Optional<RowPath>> confirmRows(RowReader reader) {
+      return row.map(root -> Optional.of(new RowPath(root, null)));
+    }
+  }
+
   /** A path that ends with an entry. It continues only on edges that reference the primary key. */
   final class Unconfirmed implements ProbePath {
     private final ProbePath parent;

@@ -126,7 +126,7 @@ final class WriteAttempt {
             _ ->
                 ConstraintChecker.create(
                     scope, createCheckRequest(assumedAbsent, isOptimistic), completed))
-        .then(this::runChecks)
+        .then(check -> runChecks(check, isOptimistic))
         .recover(this::confirmViolation);
   }
 
@@ -139,14 +139,15 @@ final class WriteAttempt {
         : WriteApplier.applyWrites(scope, earlyWrites, writes);
   }
 
-  private Promise<Unit> runChecks(ConstraintChecker check) {
+  private Promise<Unit> runChecks(ConstraintChecker check, boolean isOptimistic) {
     checker = check;
     // All writes are buffered, so the fence can tell which schema changes are unrelated.
     if (bodyKeys.isVersionConfirmed()) {
       scope.keys().getFence().recordConfirmation();
     }
     state.checkTableLocks(check);
-    return mayDeleteTree(check)
+    // An earlier attempt has already searched the tree.
+    return isOptimistic && mayDeleteTree(check)
         ? tryDeleteTree(check.getDeltas().getFirst())
             .then(isDeleted -> isDeleted ? Promise.done() : checkAndCommit(check))
         : checkAndCommit(check);
@@ -190,7 +191,13 @@ final class WriteAttempt {
         .recover(
             failure ->
                 failure instanceof RetryException ? Promise.of(false) : Promise.failed(failure))
-        .andFinally(() -> policy.finishSearch(root.table(), tree, committed));
+        .andFinally(() -> policy.finishSearch(root.table(), tree, committed))
+        // The entry would fail the conditions of an optimistic commit.
+        .then(
+            isDeleted ->
+                tree.hasBlockingEntry() && wasOptimistic()
+                    ? Promise.failed(new RetryException(Reason.CHECK_CONFLICT))
+                    : Promise.of(isDeleted));
   }
 
   private Promise<Unit> checkAndCommit(ConstraintChecker check) {
