@@ -62,7 +62,10 @@ final class ParticipantWindow {
               loop.executeNextIteration(
                   () -> {
                     openItemCount -= itemCount;
-                    fillWindow();
+                    // Requests that leave together share their frames.
+                    if (openItemCount <= MAX_OPEN_ITEM_COUNT / 2) {
+                      fillWindow();
+                    }
                   }));
     }
   }
