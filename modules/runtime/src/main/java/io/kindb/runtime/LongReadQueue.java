@@ -1,6 +1,7 @@
 package io.kindb.runtime;
 
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -19,9 +20,14 @@ public final class LongReadQueue {
 
   private static final int MAX_ROUND_SCALE = 16;
 
+  private static final int FULL_ROUND_COST = 1_024;
+
+  /** {@code starter} gets the action that ends its turn. */
+  private record Round(int cost, Consumer<Runnable> starter) {}
+
   private final EventLoop loop;
-  private final ArrayDeque<Runnable> waitingRounds = new ArrayDeque<>();
-  private boolean isRoundRunning;
+  private final ArrayDeque<Round> waitingRounds = new ArrayDeque<>();
+  private int runningCost;
   private int shortStatementCount;
   private long periodEndMillis = Long.MIN_VALUE;
   private boolean wasContended;
@@ -59,32 +65,38 @@ public final class LongReadQueue {
     return roundScale;
   }
 
-  /** Starts {@code round} after those that were submitted earlier. */
-  public <T> Promise<T> runRound(Supplier<Promise<T>> round) {
+  /**
+   * Starts {@code round} after those that were submitted earlier. Small rounds run together, while
+   * the sum of their {@code share} of a full round is at most 1.
+   */
+  public <T> Promise<T> runRound(double share, Supplier<Promise<T>> round) {
     var result = new Promise<T>();
+    int cost = Math.clamp((long) Math.ceil(share * FULL_ROUND_COST), 1, FULL_ROUND_COST);
     waitingRounds.add(
-        () -> {
-          var turn = new Promise<Unit>();
-          EventLoop.Timer timeout = loop.schedule(MAX_TURN_MILLIS, () -> turn.complete(Unit.VALUE));
-          turn.onValue(_ -> loop.executeNextIteration(this::startNextRound));
-          Promise.start(round)
-              .andFinally(
-                  () -> {
-                    timeout.cancel();
-                    turn.complete(Unit.VALUE);
-                  })
-              .forwardTo(result);
-        });
-    if (!isRoundRunning) {
-      startNextRound();
-    }
+        new Round(cost, endTurn -> Promise.start(round).andFinally(endTurn).forwardTo(result)));
+    startRounds();
     return result;
   }
 
-  private void startNextRound() {
-    isRoundRunning = !waitingRounds.isEmpty();
-    if (isRoundRunning) {
-      waitingRounds.remove().run();
+  private void startRounds() {
+    while (!waitingRounds.isEmpty()
+        && runningCost + waitingRounds.element().cost <= FULL_ROUND_COST) {
+      Round round = waitingRounds.remove();
+      runningCost += round.cost;
+      var turn = new Promise<Unit>();
+      EventLoop.Timer timeout = loop.schedule(MAX_TURN_MILLIS, () -> turn.complete(Unit.VALUE));
+      turn.onValue(
+          _ ->
+              loop.executeNextIteration(
+                  () -> {
+                    runningCost -= round.cost;
+                    startRounds();
+                  }));
+      round.starter.accept(
+          () -> {
+            timeout.cancel();
+            turn.complete(Unit.VALUE);
+          });
     }
   }
 }

@@ -209,6 +209,10 @@ public final class KeyReader {
     if (keys.isEmpty()) {
       return Promise.of(List.of());
     }
+    ReadSet readSet = uncertainScansAllowed ? recorder.findReadSet() : null;
+    if (readSet != null && readSet.isTooWide(partitionCount)) {
+      return Promise.failed(restartWithGlobalTimestamp());
+    }
     if (window != null || keys.size() > UNRESERVED_BYTES / ReadWindow.INITIAL_ROW_BYTES) {
       return largeRead.apply(getWindow(), keys);
     }

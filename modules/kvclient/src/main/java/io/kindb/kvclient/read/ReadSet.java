@@ -50,6 +50,7 @@ final class ReadSet {
   }
 
   private static final int MAX_SMALL_READ_COUNT = 256;
+  private static final int MAX_WIDE_READ_COUNT = 4_096;
   private static final int KEY_OVERHEAD_BYTES = 48;
   private static final int PAGE_OVERHEAD_BYTES = 256;
   private static final int MAX_EARLIER_SCAN_COUNT = 32;
@@ -157,6 +158,15 @@ final class ReadSet {
   /** Returns whether the current attempt has read many rows or pages. */
   boolean isLarge() {
     return overflowed || reads.size() > MAX_SMALL_READ_COUNT;
+  }
+
+  /**
+   * Returns whether validation would repeat thousands of reads in many of {@code partitionCount}
+   * partitions. A global snapshot then costs less, and outlives the partitions' history.
+   */
+  boolean isTooWide(int partitionCount) {
+    return (overflowed || reads.size() > MAX_WIDE_READ_COUNT)
+        && observations.size() > Math.min(partitionCount / 2, MAX_WIDE_READ_COUNT / 4);
   }
 
   /** Returns the partitions that any attempt has asked, which may include {@code ANY_PARTITION}. */

@@ -8,6 +8,7 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Repeats the reads of a {@link ReadSet}. {@code time} has no observed clock, so a partition
@@ -16,8 +17,30 @@ import java.util.List;
 record ReadValidator(ReadSender sender, ReadWindow window, ReadTime time) {
   /** Yields whether the results of all {@code reads} are still the newest. */
   Promise<Boolean> validateReads(List<ReadSet.Read> reads) {
+    int roundSize = Parallel.WINDOW * window.getNodeFactor();
+    return reads.size() <= roundSize ? validateRound(reads) : validateInRounds(reads, roundSize);
+  }
+
+  /** The reads of a round share their calls, which those of a sliding window would not. */
+  private Promise<Boolean> validateInRounds(List<ReadSet.Read> reads, int roundSize) {
+    int[] endIndex = {0};
+    return Promise.repeatUntilPresent(
+        () -> {
+          int startIndex = endIndex[0];
+          endIndex[0] = Math.min(reads.size(), startIndex + roundSize);
+          return validateRound(reads.subList(startIndex, endIndex[0]))
+              .map(
+                  isValid ->
+                      isValid && endIndex[0] < reads.size()
+                          ? Optional.empty()
+                          : Optional.of(isValid));
+        });
+  }
+
+  private Promise<Boolean> validateRound(List<ReadSet.Read> reads) {
     return Parallel.map(
             reads,
+            reads.size(),
             read ->
                 switch (read) {
                   case ReadSet.RowRead row -> validateRow(row);

@@ -56,13 +56,20 @@ final class ReadWindow {
 
   /** Returns the size of a round that would be of use for {@code desiredBytes}. */
   int computeRoundBytes(long desiredBytes) {
-    if (mustYield()) {
-      int roundBytes = YIELDING_ROUND_BYTES * loop.getScheduler().getLongReads().getRoundScale();
-      // More nodes share the work of a round, but this loop still decodes all of it.
-      int nodeFactor = (int) Math.sqrt(Math.max(1, gateway.cluster().getMemberIds().size() / 3));
-      return Math.min(roundBytes * nodeFactor, Math.max(roundBytes, limitBytes(MAX_ROUND_BYTES)));
-    }
-    return desiredBytes <= UNRESERVED_BYTES ? UNRESERVED_BYTES : limitBytes(desiredBytes);
+    int byteCount = desiredBytes <= UNRESERVED_BYTES ? UNRESERVED_BYTES : limitBytes(desiredBytes);
+    return mustYield() ? Math.min(byteCount, computeYieldingRoundBytes()) : byteCount;
+  }
+
+  /** More nodes share the work of a round, but this loop still decodes all of it. */
+  private int computeYieldingRoundBytes() {
+    return YIELDING_ROUND_BYTES
+        * loop.getScheduler().getLongReads().getRoundScale()
+        * getNodeFactor();
+  }
+
+  /** Returns the factor for concurrent reads: 1 below twelve nodes, 4 for 48, and at most 8. */
+  int getNodeFactor() {
+    return Math.clamp((int) Math.sqrt(gateway.cluster().getMemberIds().size() / 3.0), 1, 8);
   }
 
   private int limitBytes(long desiredBytes) {
@@ -75,8 +82,16 @@ final class ReadWindow {
 
   /** Runs {@code round}, whose responses have at most {@code byteCount}, under a reservation. */
   <T> Promise<T> runRound(long byteCount, Supplier<Promise<T>> round) {
+    return runRound(byteCount, byteCount, round);
+  }
+
+  private <T> Promise<T> runRound(long byteCount, long expectedBytes, Supplier<Promise<T>> round) {
     return mustYield()
-        ? loop.getScheduler().getLongReads().runRound(() -> runReserved(byteCount, round))
+        ? loop.getScheduler()
+            .getLongReads()
+            .runRound(
+                (double) expectedBytes / computeYieldingRoundBytes(),
+                () -> runReserved(byteCount, round))
         : runReserved(byteCount, round);
   }
 
@@ -145,7 +160,9 @@ final class ReadWindow {
     int roundBytes = Math.max(rowBytes, computeRoundBytes((long) rowBytes * keys.size()));
     var rows = new StoredRow[Math.min(keys.size(), roundBytes / rowBytes)];
     return runRound(
-            roundBytes, () -> reader.fillRows(keys.subList(0, rows.length), rows, roundBytes))
+            roundBytes,
+            (long) rowBytes * rows.length,
+            () -> reader.fillRows(keys.subList(0, rows.length), rows, roundBytes))
         .then(
             _ -> {
               int rowCount = 0;

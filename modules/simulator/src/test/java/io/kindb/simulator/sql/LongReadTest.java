@@ -65,6 +65,39 @@ class LongReadTest extends TwoClientTestBase {
     assertThat(measureLookupMillis()).isLessThan(2 * aloneMillis);
   }
 
+  @Test
+  void joinOfManyShortRangesSharesItsRoundTripsBesideShortStatements() {
+    client.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY, workspace_id int);
+        CREATE INDEX ON projects (workspace_id);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects);
+        INSERT INTO projects SELECT generate_series(1, 3000), 1;
+        INSERT INTO tasks SELECT n, 1 + n % 3000 FROM generate_series(1, 6000) n""");
+    long delayMicros = ROUND_TRIP_MILLIS * 500L;
+    simulation
+        .getNetwork()
+        .setConditions(new NetworkConditions(delayMicros, delayMicros, 0, 0, 0, 0));
+    for (int id = 1; id <= 8; id++) {
+      SimulatedConnection reader = cluster.connect(0);
+      String query = "SELECT * FROM tasks WHERE id = " + id;
+      Promise.repeatWhile(
+          () ->
+              reader
+                  .execute("SELECT * FROM tasks WHERE id IN (11, 12, 13, 14)")
+                  .then(_ -> reader.execute(query))
+                  .map(_ -> true));
+    }
+    simulation.runFor(1_000);
+    String query =
+        "SELECT count(*) FROM tasks JOIN projects ON project_id = projects.id WHERE workspace_id = 1";
+    assertThat(client.query("EXPLAIN " + query).toString()).contains("tasks_project_id_fkey");
+    long startMillis = simulation.getNowMillis();
+
+    assertThat(client.query(query)).containsExactly(List.of(6_000L));
+    assertThat((simulation.getNowMillis() - startMillis) / ROUND_TRIP_MILLIS).isLessThan(100);
+  }
+
   private long measureLookupMillis() {
     String ids = IntStream.rangeClosed(1, 12_000).mapToObj(Integer::toString).collect(joining(","));
     long startMillis = simulation.getNowMillis();

@@ -387,6 +387,10 @@ public final class Frame extends FrameMemory {
         items, execution.allowsConcurrentRows() ? getConcurrentRowCount() : 1);
   }
 
+  boolean isOutermost() {
+    return depth == 0;
+  }
+
   int getConcurrentRowCount() {
     return CONCURRENT_ROW_COUNTS[Math.min(depth, CONCURRENT_ROW_COUNTS.length - 1)];
   }

@@ -35,7 +35,7 @@ public record IndexScan(
     ScanRange.Order order)
     implements AccessPath {
   /** The most ranges that a join reads concurrently, for all its outer rows together. */
-  private static final int MAX_JOIN_CURSOR_COUNT = 256;
+  static final int MAX_JOIN_CURSOR_COUNT = 256;
 
   /** A comparison of a column with a value, such as one end of the range. */
   public record Bound(Column column, ComparisonOperator operator, BoundExpression value) {

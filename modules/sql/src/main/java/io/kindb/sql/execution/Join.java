@@ -36,6 +36,11 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
       return false;
     }
 
+    /** Returns whether the candidates of a left row are a range of an index in one partition. */
+    default boolean isRangeLookup() {
+      return false;
+    }
+
     /** Returns the name of the join method. */
     String getMethodName();
 
@@ -100,13 +105,18 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
             || frame.requiresSingleRows(List.of(condition))
             || (right instanceof LateralInput
                 && frame.getExecution().getSlots().stream().anyMatch(Effects::isSerialCall));
-    var window =
-        isSerial
-            ? new RowWindow(1, false)
-            : new RowWindow(frame.getConcurrentRowCount(), right.isKeyLookup());
+    int rowCount = isSerial ? 1 : frame.getConcurrentRowCount();
+    var window = new RowWindow(rowCount, !isSerial && right.isKeyLookup());
+    Matcher measured =
+        !isSerial && frame.isOutermost() && right.isRangeLookup()
+            ? rows ->
+                matcher
+                    .openCandidates(rows)
+                    .map(sources -> sources.stream().map(window::measureCandidates).toList())
+            : matcher;
     return leftRows.flatMapBatches(
         batch ->
-            window.processRows(batch, rows -> joinRows(frame, matcher, rows, isSerial, mapper)));
+            window.processRows(batch, rows -> joinRows(frame, measured, rows, isSerial, mapper)));
   }
 
   private RowSource joinRows(

@@ -38,6 +38,13 @@ public record LookupInput(AccessPath path, ColumnRange columns) implements Join.
   }
 
   @Override
+  public boolean isRangeLookup() {
+    return path instanceof IndexScan scan
+        && !scan.spansPartitions()
+        && !scan.prefix().hasMultipleValues();
+  }
+
+  @Override
   public String getMethodName() {
     return "Batched Lookup";
   }

@@ -18,12 +18,22 @@ final class RowWindow {
   static final long TARGET_BYTES = 1 << 20;
 
   private final boolean adaptive;
+  private final int initialRowCount;
   private int rowCount;
   private long yieldedBytes;
 
   RowWindow(int initialRowCount, boolean adaptive) {
     this.adaptive = adaptive;
+    this.initialRowCount = initialRowCount;
     rowCount = initialRowCount;
+  }
+
+  /**
+   * Makes a window that is not adaptive grow while the candidates of its rows are small, up to the
+   * ranges that a join may read at once.
+   */
+  RowSource measureCandidates(RowSource candidates) {
+    return candidates.mapRows(this::measureRow);
   }
 
   /**
@@ -73,8 +83,11 @@ final class RowWindow {
 
   private void adjustRowCount() {
     if (yieldedBytes > 0) {
+      long nextCount = yieldedBytes < TARGET_BYTES ? 2L * rowCount : rowCount / 2;
       rowCount =
-          Math.clamp(yieldedBytes < TARGET_BYTES ? 2L * rowCount : rowCount / 2, 1, MAX_ROW_COUNT);
+          adaptive
+              ? Math.clamp(nextCount, 1, MAX_ROW_COUNT)
+              : Math.clamp(nextCount, initialRowCount, IndexScan.MAX_JOIN_CURSOR_COUNT);
       yieldedBytes = 0;
     }
   }
