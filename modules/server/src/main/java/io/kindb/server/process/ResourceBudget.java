@@ -34,6 +34,11 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
     return (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3;
   }
 
+  /** The page cache can use the memory of RocksDB's cache too, as long as that is empty. */
+  long getPrefetchBytes() {
+    return memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES - getStorageBytes() / 2;
+  }
+
   /** Returns the capacity of the node's {@link io.kindb.runtime.MemoryBudget}. */
   long getBufferHeapBytes() {
     return getHeapBytes() - RESERVED_HEAP_BYTES;

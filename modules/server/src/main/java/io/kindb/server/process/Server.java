@@ -25,7 +25,6 @@ import io.kindb.server.NodeOptions;
 import io.kindb.server.admin.AdminServer;
 import io.kindb.server.admin.StatusSource;
 import io.kindb.sql.session.SessionFactory;
-import io.kindb.storage.Storage;
 import io.kindb.storage.rocksdb.RocksStorage;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -51,7 +50,7 @@ final class Server implements AutoCloseable {
   private final ServerOptions options;
   private final DataDirectory directory;
   private final @Nullable SslContext tlsContext;
-  private final Storage storage;
+  private final RocksStorage storage;
   private final NettyRuntime runtime;
   private final Node node;
   private final HeapMonitor heapMonitor;
@@ -100,6 +99,7 @@ final class Server implements AutoCloseable {
       throw exception;
     }
     try {
+      var _ = storage.startPrefetch(budget.getPrefetchBytes());
       node =
           new Node(
               runtime,

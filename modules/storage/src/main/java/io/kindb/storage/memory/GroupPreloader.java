@@ -7,7 +7,9 @@ import io.kindb.runtime.WorkPriority;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
@@ -22,8 +24,11 @@ final class GroupPreloader {
   private static final int SLICE_PAIR_COUNT = 512;
   private static final int SLICE_BYTES = 256 << 10;
 
-  /** Follows each slice, which takes about 0.3 ms, while the loop serves clients. */
+  /** The mean pause after a slice, which takes about 0.3 ms, while the loop serves clients. */
   private static final long PAUSE_MILLIS = 1;
+
+  /** On a busy node a slice mostly waits for a worker and for the loop, so several overlap. */
+  private static final int MAX_RUNNING_COUNT = 8;
 
   private static final int PAIRS_PER_COST = 2;
 
@@ -32,12 +37,15 @@ final class GroupPreloader {
 
   /** The unscanned range of one group, and the visitor of its next slice. */
   private static final class Cursor implements StorageReader.Visitor {
+    final int groupId;
     final byte[] endKey;
     byte[] startKey;
     int pairCount;
     long byteCount;
 
-    Cursor(byte[] prefix) {
+    Cursor(int groupId) {
+      this.groupId = groupId;
+      byte[] prefix = Storage.createGroupPrefix(groupId);
       startKey = prefix;
       endKey = Arrays.copyOf(prefix, prefix.length + END_PADDING_LENGTH);
       Arrays.fill(endKey, prefix.length, endKey.length, (byte) 0xFF);
@@ -64,9 +72,8 @@ final class GroupPreloader {
   private final EventLoop loop;
   private final PagePool pool;
   private final Supplier<NonBlockingReader> readerFactory;
-  private final Int2ObjectLinkedOpenHashMap<Cursor> cursorsByGroupId =
-      new Int2ObjectLinkedOpenHashMap<>();
-  private boolean isRunning;
+  private final IntLinkedOpenHashSet waitingGroupIds = new IntLinkedOpenHashSet();
+  private final Int2ObjectMap<Cursor> runningCursors = new Int2ObjectOpenHashMap<>();
 
   GroupPreloader(EventLoop loop, PagePool pool, Supplier<NonBlockingReader> readerFactory) {
     this.loop = loop;
@@ -75,30 +82,40 @@ final class GroupPreloader {
   }
 
   void addGroup(int groupId) {
-    cursorsByGroupId.put(groupId, new Cursor(Storage.createGroupPrefix(groupId)));
-    if (!isRunning) {
-      isRunning = true;
-      submitSlice(readerFactory.get());
-    }
+    runningCursors.remove(groupId);
+    waitingGroupIds.add(groupId);
+    startGroups();
   }
 
   void removeGroup(int groupId) {
-    cursorsByGroupId.remove(groupId);
+    waitingGroupIds.remove(groupId);
+    runningCursors.remove(groupId);
+    startGroups();
   }
 
-  private void submitSlice(NonBlockingReader reader) {
+  private void startGroups() {
+    while (runningCursors.size() < MAX_RUNNING_COUNT && !waitingGroupIds.isEmpty()) {
+      var cursor = new Cursor(waitingGroupIds.removeFirstInt());
+      runningCursors.put(cursor.groupId, cursor);
+      submitSlice(cursor, readerFactory.get());
+    }
+  }
+
+  private void submitSlice(Cursor cursor, NonBlockingReader reader) {
     loop.getScheduler()
-        .submitTask(WorkPriority.createFifo(WorkClass.BACKFILL, loop), () -> scanSlice(reader));
+        .submitTask(
+            WorkPriority.createFifo(WorkClass.BACKFILL, loop), () -> scanSlice(cursor, reader));
   }
 
-  private int scanSlice(NonBlockingReader reader) {
-    if (cursorsByGroupId.isEmpty()
-        || pool.getUsedBytes() >= MAX_USED_FRACTION * pool.getCapacityBytes()) {
-      cursorsByGroupId.clear();
-      isRunning = false;
+  private int scanSlice(Cursor cursor, NonBlockingReader reader) {
+    if (!cursor.equals(runningCursors.get(cursor.groupId))) {
       return 0;
     }
-    Cursor cursor = cursorsByGroupId.get(cursorsByGroupId.firstIntKey());
+    if (pool.getUsedBytes() >= MAX_USED_FRACTION * pool.getCapacityBytes()) {
+      waitingGroupIds.clear();
+      runningCursors.clear();
+      return 0;
+    }
     byte[] startKey = cursor.startKey;
     cursor.pairCount = 0;
     cursor.byteCount = 0;
@@ -106,16 +123,14 @@ final class GroupPreloader {
     if (reader.hasMisses()) {
       // Only the same scan is certain not to miss again.
       cursor.startKey = startKey;
-      reader.loadMisses().onValue(_ -> submitSlice(reader));
+      reader.loadMisses().onValue(_ -> submitSlice(cursor, reader));
+    } else if (!cursor.isSliceFull()) {
+      removeGroup(cursor.groupId);
+    } else if (loop.getScheduler().isServingClients()) {
+      loop.schedule(
+          PAUSE_MILLIS * runningCursors.size(), () -> submitSlice(cursor, readerFactory.get()));
     } else {
-      if (!cursor.isSliceFull()) {
-        cursorsByGroupId.removeFirst();
-      }
-      if (cursor.isSliceFull() && loop.getScheduler().isServingClients()) {
-        loop.schedule(PAUSE_MILLIS, () -> submitSlice(readerFactory.get()));
-      } else {
-        submitSlice(readerFactory.get());
-      }
+      submitSlice(cursor, readerFactory.get());
     }
     return 1 + cursor.pairCount / PAIRS_PER_COST;
   }

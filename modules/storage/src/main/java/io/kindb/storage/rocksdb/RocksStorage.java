@@ -18,6 +18,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -63,6 +65,7 @@ public final class RocksStorage implements Storage {
   private final Arena tierArena = Arena.ofShared();
   private final Map<Integer, LoopSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
   private volatile long backlogCheckNanos = System.nanoTime();
+  private @Nullable TableFilePrefetcher prefetcher;
 
   private RocksStorage(
       RocksConfiguration configuration, RocksDB database, long tierBytes, int loopCount)
@@ -131,6 +134,18 @@ public final class RocksStorage implements Storage {
     }
   }
 
+  /**
+   * Reads up to {@code maxBytes} of the table files into the page cache, on a thread of its own.
+   * Yields the number of bytes that it has read.
+   */
+  public Future<Long> startPrefetch(long maxBytes) {
+    var started = new TableFilePrefetcher(database, maxBytes);
+    prefetcher = started;
+    var task = new FutureTask<>(started::readFiles);
+    Thread.ofPlatform().name("prefetch").daemon().start(task);
+    return task;
+  }
+
   @Override
   public StorageSession getSession(EventLoop loop) {
     return sessionsByLoopIndex.computeIfAbsent(loop.getIndex(), _ -> createSession(loop)).tiered;
@@ -176,6 +191,9 @@ public final class RocksStorage implements Storage {
   /** Closes the store. No other thread may be using it. */
   @Override
   public void close() {
+    if (prefetcher != null) {
+      prefetcher.close();
+    }
     sessionsByLoopIndex.values().forEach(session -> session.store.close());
     tierArena.close();
     spaceManager.close();
