@@ -14,4 +14,4 @@ A slot needs only catalog versions. The log now reduces its oldest commands to t
 
 ## Test
 
-`ReplicationSlotTest.idleSlotOutlastsAMigrationThatFillsTheMetadataLog`.
+`ReplicationSlotTest.idleSlotOutlastsALargeMigration`.

@@ -15,6 +15,16 @@ If it returns with the undone change, it sees that from the version's generation
 since images are saved once a second. Its catalog is adopted when it returns, and the updated row is then a source row. Comparing the catalogs of the reachable nodes cannot exclude that for any table, so only the operator's decommission ends the wait.
 `pendingAdoptionLosesNoWriteToARewriteThatOnlyTheUnavailablePartitionHas` has that case.
 
+**Two more attempts.** Both decided without the absent partition, and were run on that case, with an update of each of the 100 rows.
+
+| Decision | Result |
+|---|---|
+| Undo the change | The delete succeeded. But the absent partition had deleted the source rows of its rewrite, so 24 of 100 acknowledged rows were lost, and an unrelated table became incomplete |
+| Adopt the nodes' catalog | No write succeeded, since the fences are then checked on every partition. An index that an undo would have removed became incomplete |
+
+The two tests give the reachable nodes the same history, and a later rewrite, `TRUNCATE` or `DROP` of any table may be on the absent partition alone. So no decision from that state can accept a write and keep it.
+A fix must change the state: a step that discards rows would wait until a majority of the metadata voters has synced its image. That adds a round to every such statement, and does not help a store that was restored with its image, so it was not built.
+
 **Cost.** Writes and DDL still wait for the partition or the decommission.
 
 **Tests.** `LostBackfillTest.unavailablePartitionDoesNotBlockTheOthers`, whose delete now follows the decommission, and the two cases of an abandoned partition.

@@ -85,6 +85,9 @@ public enum ClusterFeature {
   /** A leadership transfer passes the before-images that snapshots need to the next leader. */
   HISTORY_HANDOVER(5),
 
+  /** The command of a block's batch omits the definitions that the previous rollback has. */
+  INHERITED_ROLLBACKS(6),
+
   /** The catalog has publications, replica identities and the replication privilege. */
   LOGICAL_REPLICATION(5),
 

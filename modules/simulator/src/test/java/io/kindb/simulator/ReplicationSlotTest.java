@@ -118,7 +118,7 @@ class ReplicationSlotTest extends SlotTestBase {
   }
 
   @Test
-  void idleSlotOutlastsAMigrationThatFillsTheMetadataLog() {
+  void idleSlotOutlastsALargeMigration() {
     String columns =
         IntStream.range(0, 100).mapToObj("column_%d text"::formatted).collect(joining(", "));
     List<String> tableNames = IntStream.range(0, 100).mapToObj(n -> "table_" + n).toList();

@@ -11,10 +11,14 @@ import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.control.metadata.MetadataState;
 import io.kindb.control.metadata.OpenBlock;
+import io.kindb.control.metadata.RollbackElements;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 
 /**
  * The metadata leader's side of the job of a transaction block.
@@ -42,9 +46,16 @@ public final class BlockService {
   }
 
   public Promise<MetadataResponse> startBatch(long jobId, Batch batch) {
-    return leadership
-        .propose(new MetadataCommand.StartBatch(jobId, batch))
-        .then(_ -> awaitBatch(jobId, batch.number()));
+    MetadataState state = leadership.getState();
+    Job job = state.findJob(jobId);
+    MetadataCommand command =
+        job != null
+                && job.acceptsBatch(batch.number())
+                && ClusterFeature.INHERITED_ROLLBACKS.isActiveIn(
+                    state.image().topology().clusterVersion())
+            ? new RollbackElements(job).compactBatch(jobId, batch)
+            : new MetadataCommand.StartBatch(jobId, batch, List.of());
+    return leadership.propose(command).then(_ -> awaitBatch(jobId, batch.number()));
   }
 
   public Promise<MetadataResponse> awaitBatch(long jobId, int batchNumber) {

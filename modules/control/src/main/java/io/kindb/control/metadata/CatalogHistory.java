@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog versions of the commands that a {@link MetadataLog} has dropped below a hold. They
- * are all that a replication slot needs, and grow only with the number of changed tables, while
- * each command of a block repeats the block's whole rollback. Only the newest are in memory, and
- * the others in {@link CatalogSegments}.
+ * are all that a replication slot needs, and grow only with the number of changed tables, while a
+ * command also has the versions of its rollback. Only the newest are in memory, and the others in
+ * {@link CatalogSegments}.
  */
 final class CatalogHistory {
   record Revision(

@@ -84,6 +84,13 @@ public record Job(
     return block != null && block.idle() && isBlockOpen();
   }
 
+  public boolean acceptsBatch(int number) {
+    return block != null
+        && isAwaitingBlock()
+        && !block.mayCommit()
+        && number == block.batchNumber() + 1;
+  }
+
   /** Returns whether the block has completed its batch with the current step. */
   boolean isAtEndOfBatch() {
     return block != null

@@ -39,10 +39,16 @@ public sealed interface MetadataCommand {
   @Since(2)
   record StartBlock(JobHeader header) implements MetadataCommand {}
 
-  /** Publishes the first step of {@code batch}, if the job awaits a batch with that number. */
+  /**
+   * Publishes the first step of {@code batch}, if the job awaits a batch with that number.
+   *
+   * @param inheritedIds for each delta of the batch's rollbacks, the {@link RollbackElements} that
+   *     it omits. Empty if the batch is complete
+   */
   @Tag(8)
   @Since(2)
-  record StartBatch(long jobId, Batch batch) implements MetadataCommand {}
+  record StartBatch(long jobId, Batch batch, @Since(6) List<List<Integer>> inheritedIds)
+      implements MetadataCommand {}
 
   /** Ends a running batch with its current step. */
   @Tag(9)

@@ -152,7 +152,7 @@ public record MetadataState(
           job == null && header.jobId() == getCatalogVersion() + 1
               ? replaceJob(Job.createForBlock(header, image.catalog()))
               : unchanged;
-      case MetadataCommand.StartBatch(long jobId, Batch batch) -> startBatch(findJob(jobId), batch);
+      case MetadataCommand.StartBatch start -> startBatch(findJob(start.jobId()), start);
       case MetadataCommand.FailBatch failure -> failBatch(findJob(failure.jobId()), failure);
       case MetadataCommand.ResolveBlock(long jobId, boolean committed) ->
           resolveBlock(findJob(jobId), committed);
@@ -215,12 +215,12 @@ public record MetadataState(
         image, job, recentResults, restoreCount, resolvedRestoreCount, newJobs);
   }
 
-  private Transition startBatch(@Nullable Job blockJob, Batch batch) {
-    OpenBlock block = blockJob == null || !blockJob.isAwaitingBlock() ? null : blockJob.block();
-    if (block == null || block.mayCommit() || batch.number() != block.batchNumber() + 1) {
+  private Transition startBatch(@Nullable Job blockJob, MetadataCommand.StartBatch command) {
+    if (blockJob == null || !blockJob.acceptsBatch(command.batch().number())) {
       return new Transition(this, null);
     }
-    Job newJob = requireNonNull(blockJob).withBatch(batch);
+    Batch batch = new RollbackElements(blockJob).expandBatch(command);
+    Job newJob = blockJob.withBatch(batch);
     return batch.steps().isEmpty()
         ? replaceJob(newJob)
         : publishStep(newJob.advanceStep(image.catalog()));

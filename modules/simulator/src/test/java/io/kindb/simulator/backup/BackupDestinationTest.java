@@ -204,9 +204,10 @@ class BackupDestinationTest {
     assertThat(backup.countRestoredRows(null)).isEqualTo(4);
   }
 
-  /** The metadata log of a block grows with the square of its statement count. */
-  @Test
-  void largeMigrationLeavesNoGap() {
+  /** Each statement's rollback has the tables of all earlier ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 15_000})
+  void largeMigrationLeavesNoGap(long uploadDelayMillis) {
     BackupFixture backup = BackupFixture.start(1);
     SimulatedConnection connection = backup.cluster.connect(0);
     String columns =
@@ -218,17 +219,41 @@ class BackupDestinationTest {
       connection.query("CREATE TABLE table_%d (id int PRIMARY KEY, %s)".formatted(index, columns));
     }
     backup.startBackup(DAY_SECONDS);
+    backup.simulation.setCallDelay(
+        request -> request instanceof BackupRequest.UploadLog ? uploadDelayMillis : 0);
 
     connection.query("BEGIN");
     for (int index = 0; index < tableCount; index++) {
       connection.query("ALTER TABLE table_%d ADD archived_at timestamptz".formatted(index));
     }
     connection.query("COMMIT");
+    backup.simulation.setCallDelay(_ -> 0);
     backup.insertRow();
     backup.stopBackup();
 
     assertThat(backup.getStatus().ranges()).hasSize(1);
     assertThat(backup.countRestoredRows(null)).isEqualTo(1);
+  }
+
+  @Test
+  void blockWhoseDefinitionsExceedTheMetadataLogWaitsForTheBackup() {
+    BackupFixture backup = BackupFixture.start(1);
+    SimulatedConnection connection = backup.cluster.connect(0);
+    connection.query(
+        "CREATE TABLE documents (id int PRIMARY KEY, body text DEFAULT '%s')"
+            .formatted("x".repeat(200_000)));
+    backup.startBackup(DAY_SECONDS);
+    backup.simulation.setCallDelay(
+        request -> request instanceof BackupRequest.UploadLog ? 1_000 : 0);
+
+    connection.query("BEGIN");
+    for (int index = 0; index < 100; index++) {
+      connection.query("ALTER TABLE documents ADD column_%d int".formatted(index));
+    }
+    connection.query("COMMIT");
+    backup.stopBackup();
+
+    assertThat(backup.getStatus().ranges()).hasSize(1);
   }
 
   @Test
