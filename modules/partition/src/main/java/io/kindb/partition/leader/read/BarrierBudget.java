@@ -14,19 +14,22 @@ final class BarrierBudget {
   /** A reader waits for a shorter time anyway, so more would only outlast its cause. */
   private static final long MAX_DEBT_MILLIS = 5_000;
 
+  /** A barrier with an arbiter delays each commit only briefly, however long its rounds are. */
+  private static final long MAX_ARBITER_DEBT_MILLIS = 1_000;
+
   private long debtEndMillis = Long.MIN_VALUE;
   private long lastDelayEndMillis = Long.MIN_VALUE;
 
   /** Counts the part of the interval that follows the earlier ones. */
-  void recordDelay(long startMillis, long endMillis) {
+  void recordDelay(long startMillis, long endMillis, boolean isBlocking) {
     long firstMillis = Math.max(startMillis, lastDelayEndMillis);
     if (firstMillis < endMillis) {
       lastDelayEndMillis = endMillis;
-      debtEndMillis =
-          Math.min(
-              Math.max(debtEndMillis, firstMillis - MAX_CREDIT_MILLIS)
-                  + DEBT_PER_DELAY * (endMillis - firstMillis),
-              endMillis + MAX_DEBT_MILLIS);
+      long addedEndMillis =
+          Math.max(debtEndMillis, firstMillis - MAX_CREDIT_MILLIS)
+              + DEBT_PER_DELAY * (endMillis - firstMillis);
+      long maxEndMillis = endMillis + (isBlocking ? MAX_DEBT_MILLIS : MAX_ARBITER_DEBT_MILLIS);
+      debtEndMillis = Math.max(debtEndMillis, Math.min(addedEndMillis, maxEndMillis));
     }
   }
 

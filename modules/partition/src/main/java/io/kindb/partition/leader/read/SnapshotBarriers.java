@@ -234,15 +234,17 @@ public final class SnapshotBarriers {
     return barrier != null;
   }
 
-  /** Counts the time since {@code waitStartMillis}, and that of the open barriers. */
-  private void recordDelay(long waitStartMillis) {
-    long startMillis = waitStartMillis;
+  /** Counts the time of the open barriers, and that since {@code exchangeStartMillis}. */
+  private void recordDelay(long exchangeStartMillis) {
     long nowMillis = loop.getMonotonicMillis();
+    long startMillis = exchangeStartMillis;
+    boolean isBlocking = false;
     for (Barrier barrier : barriersById.values()) {
       if (barrier.delayStartMillis < nowMillis - FREE_BARRIER_MILLIS) {
         startMillis = Math.min(startMillis, barrier.delayStartMillis);
+        isBlocking |= barrier.isBlocking();
       }
     }
-    budget.recordDelay(startMillis, nowMillis);
+    budget.recordDelay(startMillis, nowMillis, isBlocking);
   }
 }
