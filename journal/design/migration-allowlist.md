@@ -64,4 +64,4 @@ With the rule, 20,000 new seeds passed, and 10,000 of each older generator.
 ## Not solved
 
 A backfill that fires an `updated_at` trigger is still an ordinary `UPDATE`. Its batches would show the new timestamps before the commit, and no rollback could restore the old ones.
-Deriving the timestamp from a row's backfill stamp at read time would work only for a column without an index, and would leave one entry in the catalog for each migration, for good. It was not built.
+Deriving the timestamp from a row's backfill stamp at read time would work only for a column without an index, and would leave one entry in the catalog for each migration, for good. [Another design](backfill-timestamps.md) was built later.

@@ -159,6 +159,30 @@ public final class ActionTriggers {
             .allMatch(columnId -> isUnconstrainedTime(table, columnId, usesUtc));
   }
 
+  /**
+   * Returns whether a {@link BackfillMark} can hold the column: no index or constraint reads it.
+   */
+  public static boolean isUnindexedTime(Table table, int columnId) {
+    return isUnconstrainedTime(table, columnId, /* usesUtc= */ true)
+        && table.indexes().stream().noneMatch(index -> index.columnIds().contains(columnId));
+  }
+
+  /**
+   * Returns whether every update of {@code table} assigns the columns of its timestamp triggers,
+   * and no other trigger can read their old values.
+   */
+  public static boolean alwaysReplacesTimestamps(Table table) {
+    return table.triggers().stream()
+        .filter(
+            trigger ->
+                trigger.isEnabled() && !trigger.events().equals(List.of(Trigger.Event.INSERT)))
+        .allMatch(
+            trigger ->
+                !trigger.timestampColumnIds().isEmpty()
+                    && trigger.condition() == null
+                    && trigger.columnIds().isEmpty());
+  }
+
   private static boolean isUnconstrainedTime(Table table, int columnId, boolean usesUtc) {
     Column column = table.columns().get(columnId);
     DataType type = column.type().dataType();

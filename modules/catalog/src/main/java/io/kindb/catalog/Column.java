@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultSemanticsVersion as {@link IndexExpressions#semanticsVersion}, for the default
  * @param generation null unless the column is generated
  * @param domain a copy of the catalog's domain whose base is {@code type}, or null
+ * @param wasPublic whether DROP COLUMN has ended the public state, which a rollback does not
  */
 public record Column(
     int id,
@@ -32,7 +33,8 @@ public record Column(
     boolean validatingNotNull,
     @Since(4) int defaultSemanticsVersion,
     @Since(5) @Nullable Generation generation,
-    @Since(5) @Nullable Domain domain) {
+    @Since(5) @Nullable Domain domain,
+    @Since(6) boolean wasPublic) {
 
   /** The column's {@code GENERATED ... AS IDENTITY} clause. */
   public enum Identity {
@@ -75,7 +77,8 @@ public record Column(
         false,
         0,
         null,
-        null);
+        null,
+        false);
   }
 
   /** Returns a public column that has only a name and a type. */
@@ -108,7 +111,8 @@ public record Column(
         true,
         defaultSemanticsVersion,
         generation,
-        domain);
+        domain,
+        wasPublic);
   }
 
   public Column withType(ColumnType newType) {
@@ -126,7 +130,8 @@ public record Column(
         validatingNotNull,
         defaultSemanticsVersion,
         generation,
-        domain);
+        domain,
+        wasPublic);
   }
 
   public Column withDefaultSemantics(int semanticsVersion) {
@@ -144,7 +149,8 @@ public record Column(
         validatingNotNull,
         semanticsVersion,
         generation,
-        domain);
+        domain,
+        wasPublic);
   }
 
   public Column withGenerationAndDomain(
@@ -163,7 +169,32 @@ public record Column(
         validatingNotNull,
         defaultSemanticsVersion,
         newGeneration,
-        newDomain);
+        newDomain,
+        wasPublic);
+  }
+
+  public Column withWasPublic(boolean newWasPublic) {
+    return new Column(
+        id,
+        name,
+        type,
+        notNull,
+        defaultExpression,
+        missingValue,
+        identity,
+        sequenceId,
+        hidden,
+        state,
+        validatingNotNull,
+        defaultSemanticsVersion,
+        generation,
+        domain,
+        newWasPublic);
+  }
+
+  /** Returns whether the block that added the column has taken effect in this catalog. */
+  public boolean isOrWasPublic() {
+    return state == ElementState.PUBLIC || wasPublic;
   }
 
   /** Returns the SQL text of the column's default, or else of its domain's. */

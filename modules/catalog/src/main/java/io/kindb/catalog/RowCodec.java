@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A row may have more or fewer columns than the catalog version that reads it. Its {@link
  * Row#backfillStamp} is stored as the stamp of a column that no table has, so the next write drops
- * it.
+ * it. So is the rest of its {@link BackfillMark}.
  */
 public final class RowCodec {
   /** The limit on a row's payload. */
@@ -30,6 +30,15 @@ public final class RowCodec {
   private static final int FORMAT_CHANGED_STAMPS = 2;
   private static final int BACKFILL_STAMP_COLUMN_ID = 16_383;
 
+  /** Its stamp is {@link BackfillMark#columnId}, and it precedes the timestamps. */
+  private static final int BACKFILLED_COLUMN_ID = 16_382;
+
+  /** The stamp of this id plus that of a column is the column's timestamp. */
+  private static final int FIRST_TIMESTAMP_ID = 8_192;
+
+  /** Has all columns, even if the codec decodes only the first ones. */
+  private final List<Column> allColumns;
+
   private final DataType[] dataTypes;
   private final boolean[] dropped;
   private final @Nullable Object[] missingValues;
@@ -38,12 +47,17 @@ public final class RowCodec {
   private final long[] missingSuffixLengths;
 
   RowCodec(List<Column> columns) {
-    int columnCount = columns.size();
+    this(columns, columns.size());
+  }
+
+  /** Creates a codec of the first {@code columnCount} of a table's {@code columns}. */
+  RowCodec(List<Column> columns, int columnCount) {
+    allColumns = columns;
     dataTypes = new DataType[columnCount];
     dropped = new boolean[columnCount];
     missingValues = new Object[columnCount];
     missingSuffixLengths = new long[columnCount + 1];
-    for (Column column : columns) {
+    for (Column column : columns.subList(0, columnCount)) {
       DataType dataType = column.type().dataType();
       byte[] missingValue = column.missingValue();
       dataTypes[column.id()] = dataType;
@@ -123,7 +137,7 @@ public final class RowCodec {
     byte[] payload = encodePayloadWithoutLimit(row);
     if (payload.length > MAX_PAYLOAD_LENGTH) {
       var stamps = new ByteWriter(160);
-      writeStamps(stamps, row, 0);
+      writeStamps(stamps, row, null);
       int insertedLength = payload.length - stamps.toByteArray().length + Long.BYTES + 1;
       if (insertedLength > MAX_PAYLOAD_LENGTH) {
         throw createSizeError(insertedLength);
@@ -143,13 +157,13 @@ public final class RowCodec {
    * columns that were added since the row was stored.
    */
   public byte[] encodePayloadWithoutLimit(Row row) {
-    return encodeBackfilledPayload(row, 0);
+    return encodeBackfilledPayload(row, null);
   }
 
-  /** As {@link #encodePayloadWithoutLimit}, with {@code backfillStamp} unless that is 0. */
-  public byte[] encodeBackfilledPayload(Row row, long backfillStamp) {
+  /** As {@link #encodePayloadWithoutLimit}, with {@code mark} unless that is null. */
+  public byte[] encodeBackfilledPayload(Row row, @Nullable BackfillMark mark) {
     var writer = new ByteWriter(160);
-    writeStamps(writer, row, backfillStamp);
+    writeStamps(writer, row, mark);
     writeValues(writer, row.values());
     return writer.toByteArray();
   }
@@ -175,8 +189,30 @@ public final class RowCodec {
         backfillStamp = stamp;
       }
     }
-    return new Row(
-        key, version, keyStamp, creationStamp, columnStamps, readAllValues(reader), backfillStamp);
+    @Nullable Object[] values = readAllValues(reader);
+    if (backfillStamp != 0) {
+      applyTimestamps(storedValue, values);
+    }
+    return new Row(key, version, keyStamp, creationStamp, columnStamps, values, backfillStamp);
+  }
+
+  /**
+   * Gives {@code values} the timestamps of the row's {@link BackfillMark}, if they are in effect.
+   */
+  private void applyTimestamps(byte[] storedValue, @Nullable Object[] values) {
+    var reader = new ByteReader(storedValue);
+    reader.skip(3 * Long.BYTES + 1);
+    boolean isInEffect = false;
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      int id = reader.readVarInt();
+      long stamp = reader.readLong();
+      int columnId = id - FIRST_TIMESTAMP_ID;
+      if (id == BACKFILLED_COLUMN_ID) {
+        isInEffect = stamp < allColumns.size() && allColumns.get((int) stamp).isOrWasPublic();
+      } else if (isInEffect && columnId < values.length) {
+        values[columnId] = stamp;
+      }
+    }
   }
 
   /** Returns {@code values} as this version reads a stored row that has more or fewer columns. */
@@ -186,16 +222,17 @@ public final class RowCodec {
     return resized;
   }
 
-  private static void writeStamps(ByteWriter writer, Row row, long backfillStamp) {
+  private static void writeStamps(ByteWriter writer, Row row, @Nullable BackfillMark mark) {
     writer.writeLong(row.keyStamp());
     long[] stamps = row.columnStamps();
-    if (stamps.length == 0 && backfillStamp == 0) {
+    if (stamps.length == 0 && mark == null) {
       writer.writeByte(FORMAT_UNCHANGED_STAMPS);
       return;
     }
     writer.writeByte(FORMAT_CHANGED_STAMPS);
     writer.writeLong(row.creationStamp());
-    int changedCount = backfillStamp == 0 ? 0 : 1;
+    int timestampCount = mark == null ? 0 : mark.timestampsByColumnId().size();
+    int changedCount = (mark == null ? 0 : 1) + (timestampCount == 0 ? 0 : 1 + timestampCount);
     for (long stamp : stamps) {
       changedCount += stamp == 0 ? 0 : 1;
     }
@@ -206,10 +243,24 @@ public final class RowCodec {
         writer.writeLong(stamps[columnId]);
       }
     }
-    if (backfillStamp != 0) {
-      writer.writeVarInt(BACKFILL_STAMP_COLUMN_ID);
-      writer.writeLong(backfillStamp);
+    if (mark != null) {
+      writeMark(writer, mark);
     }
+  }
+
+  private static void writeMark(ByteWriter writer, BackfillMark mark) {
+    writer.writeVarInt(BACKFILL_STAMP_COLUMN_ID);
+    writer.writeLong(mark.stamp());
+    if (!mark.timestampsByColumnId().isEmpty()) {
+      writer.writeVarInt(BACKFILLED_COLUMN_ID);
+      writer.writeLong(mark.columnId());
+    }
+    mark.timestampsByColumnId()
+        .forEach(
+            (columnId, timestamp) -> {
+              writer.writeVarInt(FIRST_TIMESTAMP_ID + columnId);
+              writer.writeLong(timestamp);
+            });
   }
 
   private void writeValues(ByteWriter writer, @Nullable Object[] values) {
@@ -232,19 +283,25 @@ public final class RowCodec {
   /** Decodes the columns that {@code isNeeded} selects by id, and sets the others to any value. */
   void decodeColumns(byte[] storedValue, boolean[] isNeeded, @Nullable Object[] values) {
     var reader = new ByteReader(storedValue);
-    skipStamps(reader);
+    boolean hasTimestamps = skipStamps(reader);
     readValues(reader, isNeeded, values);
+    if (hasTimestamps) {
+      applyTimestamps(storedValue, values);
+    }
   }
 
-  private static void skipStamps(ByteReader reader) {
+  /** Returns whether the row has a {@link BackfillMark} with timestamps. */
+  private static boolean skipStamps(ByteReader reader) {
+    boolean hasTimestamps = false;
     reader.skip(2 * Long.BYTES);
     if (reader.readByte() == FORMAT_CHANGED_STAMPS) {
       reader.skip(Long.BYTES);
       for (int count = reader.readVarInt(); count > 0; count--) {
-        reader.readVarInt();
+        hasTimestamps |= reader.readVarInt() == BACKFILLED_COLUMN_ID;
         reader.skip(Long.BYTES);
       }
     }
+    return hasTimestamps;
   }
 
   private @Nullable Object[] readAllValues(ByteReader reader) {

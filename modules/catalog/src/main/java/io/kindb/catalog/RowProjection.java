@@ -65,7 +65,7 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
       return new Result(result.toByteArray(), storedValues.size(), 0);
     }
     boolean[] isNeeded = selectNeededColumns();
-    var codec = new RowCodec(columns.subList(0, isNeeded.length));
+    var codec = new RowCodec(columns, isNeeded.length);
     @Nullable Object[] values = new Object[isNeeded.length];
     var scratch = new ByteWriter();
     var countsByTuple = createTupleCounts();

@@ -7,6 +7,7 @@ import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -87,4 +88,10 @@ public interface RowReads {
    * @param tables the tables that the body may read after it has been suspended
    */
   Promise<Unit> beginStreaming(List<TableSchema> tables);
+
+  /**
+   * Declares that the statement names a column that a timestamp trigger of {@code tableIds}
+   * assigns.
+   */
+  void recordTimestampReads(Set<Integer> tableIds);
 }

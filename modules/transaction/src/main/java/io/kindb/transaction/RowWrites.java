@@ -1,5 +1,6 @@
 package io.kindb.transaction;
 
+import io.kindb.catalog.BackfillMark;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowPatch;
@@ -59,8 +60,8 @@ public interface RowWrites {
   void updateRow(
       TableSchema table, Row row, @Nullable Object[] values, Set<Integer> assignedColumnIds);
 
-  /** As {@link #updateRow}, and gives the new version a {@link Row#backfillStamp}. */
-  void backfillRow(TableSchema table, Row row, @Nullable Object[] values, long backfillStamp);
+  /** As {@link #updateRow}, and gives the new version a {@code mark}. */
+  void backfillRow(TableSchema table, Row row, @Nullable Object[] values, BackfillMark mark);
 
   /** Deletes a row that this attempt read and has not written. */
   void deleteRow(TableSchema table, Row row);

@@ -93,9 +93,10 @@ public interface SchemaStaging {
    *
    * @param alteredTableIds the altered tables after the statement
    * @param isAdditive {@link MigrationJob#isAdditive} after the statement
+   * @param view the block's catalog after the statement
    */
   Promise<Unit> lockForDdl(
-      Set<Integer> alteredTableIds, boolean isAdditive, StatementSettings settings);
+      Set<Integer> alteredTableIds, boolean isAdditive, Catalog view, StatementSettings settings);
 
   /** Returns whether all altered tables must stay locked until the transaction ends. */
   boolean locksAlteredTables();
@@ -118,6 +119,9 @@ public interface SchemaStaging {
    * has removed. A deferred reference holds no lock on its parent.
    */
   Set<Integer> listRepointedTableIds();
+
+  /** Returns the tables whose stored rows have timestamps that take effect with the publication. */
+  Set<Integer> listTimestampedTableIds();
 
   /** See {@link TransactionLocks#awaitSchemaChange}. */
   <T> Promise<T> awaitSchemaChange(Function<Promise<Unit>, Promise<T>> wait);

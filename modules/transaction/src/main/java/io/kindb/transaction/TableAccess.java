@@ -46,8 +46,18 @@ public record TableAccess(
     COMBINED
   }
 
-  /** {@code isAssigned} tests a column id of {@code table}, and is true for all in a delete. */
-  public record Modification(Kind kind, TableSchema table, IntPredicate isAssigned) {
+  /**
+   * A statement's change of existing rows.
+   *
+   * @param isAssigned tests a column id of {@code table}, and is true for all in a delete
+   * @param timestampColumnIds those that the timestamp triggers of an update assign
+   */
+  public record Modification(
+      Kind kind, TableSchema table, IntPredicate isAssigned, Set<Integer> timestampColumnIds) {
+    public Modification(Kind kind, TableSchema table, IntPredicate isAssigned) {
+      this(kind, table, isAssigned, Set.of());
+    }
+
     private boolean triggersAction(ForeignKey key) {
       return changesChildren(kind == Kind.DELETE ? key.onDelete() : key.onUpdate())
           && assignsParentKey(key);

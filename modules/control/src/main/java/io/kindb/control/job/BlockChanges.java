@@ -190,7 +190,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
     StagedCatalog unlocked = history.getLast();
     var stage = new StatementStage(unlocked, change);
     return staging
-        .lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), settings)
+        .lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), stage.getView(), settings)
         .map(_ -> unlocked.listLockedTableIds().equals(history.getLast().listLockedTableIds()))
         .map(isCurrent -> isCurrent ? stage : new StatementStage(history.getLast(), change))
         .then(current -> applyStage(current, settings, cancellation));
@@ -300,6 +300,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
             staging.listWrittenTableIds(),
             staging.listCopySourceIds(),
             staging.listRepointedTableIds(),
+            staging.listTimestampedTableIds(),
             staging.holdsRowLocks());
     return running
         .runBatch(

@@ -45,6 +45,7 @@ public final class CommitStage {
       Set<Integer> writtenTableIds,
       Set<Integer> copySourceIds,
       Set<Integer> repointedTableIds,
+      Set<Integer> timestampedTableIds,
       boolean holdsRowLocks) {
     this.repointedTableIds = repointedTableIds;
     this.staged = staged;
@@ -54,6 +55,7 @@ public final class CommitStage {
     viewKeys = Elements.mapById(staged.view().foreignKeys(), ForeignKey::id);
     this.copySourceIds = copySourceIds;
     lockedTableIds.addAll(repointedTableIds);
+    lockedTableIds.addAll(timestampedTableIds);
     streamReadOnlyTableIds().forEach(lockedTableIds::add);
     isObservable = holdsRowLocks || !writtenTableIds.isEmpty() || !lockedTableIds.isEmpty();
     if (isObservable) {

@@ -93,7 +93,8 @@ final class Elements {
             column.hidden(),
             state)
         .withDefaultSemantics(column.defaultSemanticsVersion())
-        .withGenerationAndDomain(column.generation(), column.domain());
+        .withGenerationAndDomain(column.generation(), column.domain())
+        .withWasPublic(column.wasPublic());
   }
 
   /** Returns what remains of {@code column} once it is dropped: its id and its type. */

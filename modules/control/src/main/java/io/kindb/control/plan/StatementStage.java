@@ -97,6 +97,11 @@ public final class StatementStage {
     return Elements.withContents(view, view.nextId(), tables.values(), keys);
   }
 
+  /** Returns {@link StagedCatalog#view} after the statement. */
+  public Catalog getView() {
+    return change.view();
+  }
+
   /** Returns {@link StagedCatalog#changedTableIds} after the statement. */
   public Set<Integer> listChangedTableIds() {
     Set<Integer> tableIds = listAlteredTableIds();

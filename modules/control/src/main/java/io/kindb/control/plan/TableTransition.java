@@ -84,7 +84,7 @@ record TableTransition(Table base, Table target) {
     boolean dropping =
         column.state() == ElementState.DROPPED && old.state() != ElementState.DROPPED;
     return dropping && phase != Phase.COMPLETE && !old.hidden()
-        ? Elements.withState(old, ElementState.WRITE_ONLY, false)
+        ? Elements.withState(old, ElementState.WRITE_ONLY, false).withWasPublic(column.wasPublic())
         : column;
   }
 

@@ -7,7 +7,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -425,7 +424,6 @@ class TableLockRuleTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("the trigger writes an existing column, so the UPDATE is locked and buffered")
   void backfillWithATimestampTriggerStaysOnline() {
     client.query(
         """

@@ -74,6 +74,7 @@ public final class BindContext {
   private final IdentityHashMap<BoundExpression, UnlockedReads.TableColumnId>
       unlockedColumnsByValue = new IdentityHashMap<>();
   private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
+  private final Set<Integer> timestampTableIds = new HashSet<>(0);
   private boolean readsUnlockedRows;
   private int effectCount;
   private boolean changesSettings;
@@ -301,7 +302,20 @@ public final class BindContext {
     }
   }
 
+  /** Returns the tables of which the statement names a column that a timestamp trigger assigns. */
+  public Set<Integer> listTimestampTableIds() {
+    return Set.copyOf(timestampTableIds);
+  }
+
   void recordColumnUse(OutputColumn column) {
+    Schema schema = findUsedSchema();
+    TableSchema table = schema == null ? null : schema.findTable(column.tableId());
+    if (table != null
+        && table.getTable().triggers().stream()
+            .anyMatch(
+                trigger -> trigger.timestampColumnIds().contains(column.columnNumber() - 1))) {
+      timestampTableIds.add(table.getId());
+    }
 
     UnlockedReads.TableColumnId id = unlockedColumnsByValue.get(column.value());
     if (id != null) {

@@ -67,6 +67,7 @@ final class UsingClause {
               .formatted(name, sideName));
     }
     side.environment().context().updateResolvedNames(names -> names.recordJoinedColumn(column));
+    side.environment().context().recordColumnUse(column);
     return column.value();
   }
 

@@ -19,6 +19,7 @@ final class ColumnBuilder {
   int sequenceId;
   @Nullable Generation generation;
   @Nullable Domain domain;
+  boolean wasPublic;
   private final Column original;
   private ElementState state;
 
@@ -33,6 +34,7 @@ final class ColumnBuilder {
     identity = column.identity();
     sequenceId = column.sequenceId();
     state = column.state();
+    wasPublic = column.wasPublic();
     generation = column.generation();
     domain = column.domain();
   }
@@ -61,6 +63,7 @@ final class ColumnBuilder {
             original.hidden(),
             state)
         .withDefaultSemantics(defaultSemanticsVersion)
-        .withGenerationAndDomain(generation, domain);
+        .withGenerationAndDomain(generation, domain)
+        .withWasPublic(wasPublic);
   }
 }

@@ -10,6 +10,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.View;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction.DropColumn;
 import io.kindb.sql.ast.AlterAction.DropConstraint;
 import io.kindb.sql.ast.AlterAction.DropIdentity;
@@ -109,7 +110,13 @@ final class DropCommands {
                             .includedColumnIds()
                             .contains(column.id()))),
         description);
-    draft.editColumn(tableId, column.id(), ColumnBuilder::markDropped);
+    draft.editColumn(
+        tableId,
+        column.id(),
+        builder -> {
+          builder.markDropped();
+          builder.wasPublic = draft.isFeatureActive(ClusterFeature.TABLE_CLAIMS);
+        });
     draft.editTable(
         tableId,
         builder -> {

@@ -1,11 +1,15 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.transaction.TableAccess;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds how a plan changes existing rows. */
@@ -32,6 +36,39 @@ public final class Modifications {
       case DeleteByKey delete -> describeDelete(delete.lookup().source().table());
       default -> null;
     };
+  }
+
+  /**
+   * Returns null unless the plan with this {@code root} is an UPDATE that fires only timestamp
+   * triggers, whose columns a backfill can assign.
+   */
+  public static TableAccess.@Nullable Modification findTimestampedUpdate(Operator root) {
+    if (root instanceof Project returning) {
+      return findTimestampedUpdate(returning.input());
+    }
+    if (!(root instanceof Update update)) {
+      return null;
+    }
+    TableSchema table = update.constraints().table();
+    var columnIds = new TreeSet<Integer>();
+    for (Trigger trigger :
+        Trigger.selectTriggers(
+            table.getTable(), Trigger.Event.UPDATE, update.constraints().assignedColumnIds())) {
+      if (trigger.timestampColumnIds().isEmpty()) {
+        return null;
+      }
+      columnIds.addAll(trigger.timestampColumnIds());
+    }
+    IntPredicate isAssigned =
+        describeAssignments(TableAccess.Kind.UPDATE, table, update.newValues()).isAssigned();
+    return !columnIds.isEmpty()
+            && columnIds.stream()
+                .allMatch(
+                    id ->
+                        !isAssigned.test(id)
+                            && ActionTriggers.isUnindexedTime(table.getTable(), id))
+        ? new TableAccess.Modification(TableAccess.Kind.UPDATE, table, isAssigned, columnIds)
+        : null;
   }
 
   /** Returns null unless the plan with this {@code root} is an INSERT whose WITH does not write. */

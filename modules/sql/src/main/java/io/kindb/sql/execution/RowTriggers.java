@@ -152,14 +152,20 @@ final class RowTriggers {
         });
   }
 
-  /** Yields the new values, unless a trigger skips the row. */
-  Promise<Optional<@Nullable Object[]>> updateRow(
+  /** Yields the validated update after its BEFORE triggers, unless one skips the row. */
+  Promise<Optional<Firing>> prepareUpdate(
       RowConstraints constraints, Row row, @Nullable Object[] values) {
     Firing firing =
         createFiring(Trigger.Event.UPDATE, row.values(), values)
             .withResult(values, constraints.assignedColumnIds());
+    return routines.fireBefore(firing).then(result -> validateRow(constraints, values, result));
+  }
+
+  /** Yields the new values, unless a trigger skips the row. */
+  Promise<Optional<@Nullable Object[]>> updateRow(
+      RowConstraints constraints, Row row, @Nullable Object[] values) {
     return writeIfPresent(
-            routines.fireBefore(firing).then(result -> validateRow(constraints, values, result)),
+            prepareUpdate(constraints, row, values),
             result -> {
               watchKeyChanges(row.values(), result.getValues());
               frame

@@ -16,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +31,13 @@ public record Update(
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     ColumnBackfill backfill = frame.getExecution().getInvocation().backfill();
+    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
     if (backfill != null) {
       return input
           .openMeasured(frame, NO_LIMIT)
           .mergeBatches(frame, ColumnBackfill.ROUND_ROW_COUNT)
-          .mapBatches(batch -> backfillRows(frame, backfill, batch));
+          .mapBatches(batch -> backfillRows(frame, backfill, triggers, batch));
     }
-    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
     if (locker.locksTargets(frame)) {
       return TargetRows.open(
           frame,
@@ -122,19 +123,37 @@ public record Update(
   }
 
   private Promise<List<@Nullable Object[]>> backfillRows(
-      Frame frame, ColumnBackfill backfill, List<@Nullable Object[]> batch) {
+      Frame frame,
+      ColumnBackfill backfill,
+      @Nullable RowTriggers triggers,
+      List<@Nullable Object[]> batch) {
     List<Row> rows = batch.stream().map(row -> (Row) row[newValues.size()]).toList();
     return frame
-        .<@Nullable Object[]>evaluateRows(batch, row -> computeValues(frame, null, row))
+        .<@Nullable Object[]>evaluateRows(batch, row -> computeValues(frame, triggers, row))
+        .then(
+            values ->
+                triggers == null ? Promise.of(values) : assignTimestamps(triggers, rows, values))
         .then(
             values ->
                 backfill
                     .writeRows(rows, values)
-                    .then(declined -> completeBackfill(frame, batch, values, declined)));
+                    .then(declined -> completeBackfill(frame, triggers, batch, values, declined)));
+  }
+
+  /** A backfill has only timestamp triggers, which skip no row. */
+  private Promise<List<@Nullable Object[]>> assignTimestamps(
+      RowTriggers triggers, List<Row> rows, List<@Nullable Object[]> values) {
+    return RowTriggers.writeRows(
+        IntStream.range(0, rows.size()).boxed().toList(),
+        index ->
+            triggers
+                .prepareUpdate(constraints, rows.get(index), values.get(index))
+                .map(result -> Optional.of(result.orElseThrow().getValues())));
   }
 
   private Promise<List<@Nullable Object[]>> completeBackfill(
       Frame frame,
+      @Nullable RowTriggers triggers,
       List<@Nullable Object[]> batch,
       List<@Nullable Object[]> values,
       BitSet declined) {
@@ -148,7 +167,7 @@ public record Update(
     if (declined.isEmpty()) {
       return Promise.of(output);
     }
-    return lockAndUpdate(frame, null, declined.stream().mapToObj(batch::get).toList())
+    return lockAndUpdate(frame, triggers, declined.stream().mapToObj(batch::get).toList())
         .forEachRow(output::add)
         .map(_ -> output);
   }

@@ -15,6 +15,7 @@ import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
@@ -24,6 +25,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.UnlockedReads;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesTables whether the statement names a stored table
  * @param changesSettings whether the statement calls {@code set_config}
  * @param tables the stored tables that are no system relations
+ * @param timestampTableIds those of which it names a column that a timestamp trigger assigns
  * @param routines null if the statement calls no stored function and fires no trigger
  * @param statistics null if other statistics would give the same plan
  */
@@ -61,6 +64,7 @@ public record Plan(
     List<Grant> requiredGrants,
     int lockingClauseCount,
     UnlockedReads unlockedReads,
+    Set<Integer> timestampTableIds,
     @Nullable StatisticsView statistics,
     @Nullable RoutineUse routines) {
   /**
@@ -107,7 +111,19 @@ public record Plan(
   }
 
   public TableAccess describeAccess() {
-    return routines == null ? describeOwnAccess() : describeNestedAccess();
+    if (routines == null) {
+      return describeOwnAccess();
+    }
+    TableAccess.Modification update =
+        routines.needsBlock()
+                || routines.ordersRows()
+                || slots.stream().anyMatch(RoutineCall.class::isInstance)
+            ? null
+            : Modifications.findTimestampedUpdate(root);
+    TableAccess access = update == null ? describeNestedAccess() : describeOwnAccess();
+    return update == null || access.modification() == null
+        ? access
+        : new TableAccess(access.tables(), update, access.reads());
   }
 
   /**

@@ -196,6 +196,7 @@ final class PlanBuilder {
         context.listRequiredGrants(),
         context.getLockingClauseCount(),
         context.getUnlockedReads(),
+        context.listTimestampTableIds(),
         needsStatistics ? statistics : null,
         command == Command.EXPLAIN_WRITE_PLAN
             ? null

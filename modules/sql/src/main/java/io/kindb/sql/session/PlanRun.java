@@ -225,6 +225,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (plan.needsBlock() && rows.findNestedStatements() == null) {
       throw new BlockRequiredException();
     }
+    rows.getReads().recordTimestampReads(plan.timestampTableIds());
     if (plan.updatesOrDeletes()) {
       rows.getReads().beginModification(plan.unlockedReads());
     }

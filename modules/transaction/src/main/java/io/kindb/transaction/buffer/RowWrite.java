@@ -1,5 +1,6 @@
 package io.kindb.transaction.buffer;
 
+import io.kindb.catalog.BackfillMark;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
@@ -32,10 +33,9 @@ public sealed interface RowWrite {
       return oldRow == null ? row.key() : oldRow.key();
     }
 
-    /** Returns this write with {@link Row#backfillStamp} in its payload. */
-    public Put withBackfillStamp(long backfillStamp) {
-      return new Put(
-          table, oldRow, row, table.getRowCodec().encodeBackfilledPayload(row, backfillStamp));
+    /** Returns this write with {@code mark} in its payload. */
+    public Put withBackfillMark(BackfillMark mark) {
+      return new Put(table, oldRow, row, table.getRowCodec().encodeBackfilledPayload(row, mark));
     }
 
     /** Returns this write, or throws as {@link TableSchema#checkIndexValues}. Thread-safe. */

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one {@link StatementAttempt}, and the state of the snapshot that serves them. */
@@ -46,6 +47,7 @@ final class StatementReads implements RowReads {
   private final RowReader reader;
   private final int earlierStatementCount;
   private final List<TableSchema> readTables = new ArrayList<>(1);
+  private Set<Integer> timestampTableIds = Set.of();
   private @Nullable PinnedView pinnedView;
   private @Nullable CallerWrites callerWrites;
 
@@ -297,6 +299,19 @@ final class StatementReads implements RowReads {
   /** Returns how many of the transaction's writing statements the reads see. */
   int getEarlierStatementCount() {
     return earlierStatementCount;
+  }
+
+  @Override
+  public void recordTimestampReads(Set<Integer> tableIds) {
+    timestampTableIds =
+        timestampTableIds.isEmpty()
+            ? tableIds
+            : Stream.concat(timestampTableIds.stream(), tableIds.stream())
+                .collect(Collectors.toSet());
+  }
+
+  Set<Integer> getTimestampTableIds() {
+    return timestampTableIds;
   }
 
   List<TableSchema> getReadTables() {

@@ -3,6 +3,7 @@ package io.kindb.transaction.execution;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.BackfillMark;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowPatch;
@@ -237,10 +238,10 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
 
   @Override
   public void backfillRow(
-      TableSchema table, Row row, @Nullable Object[] values, long backfillStamp) {
+      TableSchema table, Row row, @Nullable Object[] values, BackfillMark mark) {
     addUncheckedPut(
         RowWrite.createUncheckedPut(table, row, values, state.getGateway().loop().getRandom())
-            .withBackfillStamp(backfillStamp));
+            .withBackfillMark(mark));
   }
 
   @Override

@@ -70,6 +70,13 @@ public final class TableClaims {
   }
 
   /**
+   * Returns the id under which the columns of a table's timestamp triggers count as another table.
+   */
+  public static int getTimestampsId(int tableId) {
+    return -tableId;
+  }
+
+  /**
    * Yields whether {@code claimant} holds {@code otherTableId}. {@code backfilledTable} must have
    * an unpublished column.
    */

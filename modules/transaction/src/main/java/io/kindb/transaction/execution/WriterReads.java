@@ -33,6 +33,10 @@ final class WriterReads {
 
   void recordReads(StatementAttempt attempt) {
     attempt.getReads().getReadTables().forEach(table -> statementTableIds.add(table.getId()));
+    attempt
+        .getReads()
+        .getTimestampTableIds()
+        .forEach(id -> statementTableIds.add(TableClaims.getTimestampsId(id)));
   }
 
   /**
@@ -84,7 +88,9 @@ final class WriterReads {
     var results = new ArrayList<Promise<Boolean>>(0);
     for (TableSchema table : writtenTables) {
       for (int tableId : readTableIds) {
-        if (tableId != table.getId()) {
+        if (tableId < 0
+            ? tableId == TableClaims.getTimestampsId(table.getId())
+            : tableId != table.getId()) {
           results.add(claims.tryClaimTable(table.getTable(), tableId, Claimant.CONCURRENT_WRITERS));
         }
       }

@@ -1,5 +1,6 @@
 package io.kindb.transaction.migration;
 
+import io.kindb.catalog.BackfillMark;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.HeapSizes;
@@ -40,6 +41,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -72,6 +74,7 @@ final class BatchedBackfill implements ColumnBackfill {
   private final RowAccess statement;
   private final TableSchema table;
   private final int[] columnIds;
+  private final Set<Integer> timestampColumnIds;
   private final CopySources sources;
   private final Schema batchSchema;
   private final StatementSettings settings;
@@ -87,6 +90,7 @@ final class BatchedBackfill implements ColumnBackfill {
     this.state = state;
     this.statement = statement;
     table = update.table();
+    timestampColumnIds = update.timestampColumnIds();
     batchSchema = statement.getSchema().compileCatalog(batchCatalog, Set.of());
     columnIds =
         IntStream.range(0, table.getTable().columns().size()).filter(update.isAssigned()).toArray();
@@ -159,7 +163,7 @@ final class BatchedBackfill implements ColumnBackfill {
     return lockIfRequired(statement, table, assignments.stream().map(Assignment::row).toList())
         .map(
             newest -> {
-              updateRows(statement, table, assignments, newest, false);
+              updateRows(statement, table, assignments, newest, false, /* isBuffered= */ true);
               return Unit.VALUE;
             });
   }
@@ -280,7 +284,10 @@ final class BatchedBackfill implements ColumnBackfill {
                       : Promise.done();
               return live.then(_ -> lockIfRequired(rows, published, current));
             })
-        .map(newest -> updateRows(rows, published, batch, newest, parentWasMissing));
+        .map(
+            newest ->
+                updateRows(
+                    rows, published, batch, newest, parentWasMissing, /* isBuffered= */ false));
   }
 
   /** Yields the newest versions of those of {@code current} that still exist. */
@@ -302,7 +309,8 @@ final class BatchedBackfill implements ColumnBackfill {
       TableSchema published,
       List<Assignment> batch,
       List<Row> newest,
-      boolean declinesChangedRows) {
+      boolean declinesChangedRows,
+      boolean isBuffered) {
     var rowsByKey = new TreeMap<byte[], Row>(Bytes.ORDER);
     newest.forEach(row -> rowsByKey.put(row.key(), row));
     Consumer<@Nullable Object[]> validator =
@@ -319,10 +327,34 @@ final class BatchedBackfill implements ColumnBackfill {
         sources.recordReplacedRow(table.getId(), row);
         @Nullable Object[] values = row.values().clone();
         Arrays.stream(columnIds).forEach(id -> values[id] = assignment.values[id]);
+        SortedMap<Integer, Long> timestamps = selectTimestamps(assignment, row);
+        if (isBuffered) {
+          timestamps.forEach((id, timestamp) -> values[id] = timestamp);
+          timestamps.clear();
+        }
         validator.accept(values);
-        rows.getWrites().backfillRow(published, row, values, sources.getBackfillStamp());
+        rows.getWrites()
+            .backfillRow(
+                published,
+                row,
+                values,
+                new BackfillMark(sources.getBackfillStamp(), columnIds[0], timestamps));
       }
     }
     return declined;
+  }
+
+  /** A concurrent write follows the block, so {@code newest} keeps the timestamps of that write. */
+  private SortedMap<Integer, Long> selectTimestamps(Assignment assignment, Row newest) {
+    var timestamps = new TreeMap<Integer, Long>();
+    if (newest.version() == assignment.row.version()
+        || newest.backfillStamp() == sources.getBackfillStamp()) {
+      for (int columnId : timestampColumnIds) {
+        if (assignment.values[columnId] instanceof Long timestamp) {
+          timestamps.put(columnId, timestamp);
+        }
+      }
+    }
+    return timestamps;
   }
 }

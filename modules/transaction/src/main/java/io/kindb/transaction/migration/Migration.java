@@ -149,8 +149,8 @@ public final class Migration implements SchemaStaging {
 
   @Override
   public Promise<Unit> lockForDdl(
-      Set<Integer> alteredTableIds, boolean isAdditive, StatementSettings settings) {
-    return getLockRule().lockForDdl(alteredTableIds, isAdditive, settings);
+      Set<Integer> alteredTableIds, boolean isAdditive, Catalog view, StatementSettings settings) {
+    return getLockRule().lockForDdl(alteredTableIds, isAdditive, view, settings);
   }
 
   @Override
@@ -243,6 +243,11 @@ public final class Migration implements SchemaStaging {
     }
     tableIds.retainAll(schemas.getChangedTableIds());
     return tableIds;
+  }
+
+  @Override
+  public Set<Integer> listTimestampedTableIds() {
+    return getLockRule().getTimestampedTableIds();
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.kindb.transaction.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.ActionTriggers;
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -20,6 +22,7 @@ import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.constraint.PendingCascades;
 import io.kindb.transaction.execution.TableClaims;
 import io.kindb.transaction.execution.TransactionState;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -55,6 +58,7 @@ final class TableLockRule {
   private final MigrationJob job;
   private final CopySources sources;
   private final BackfillColumns backfillColumns;
+  private final BackfillTimestamps timestamps;
 
   /** The tables that were locked instead of the altered ones. That lock has altered them too. */
   private final Set<Integer> readLockedTableIds = new TreeSet<>();
@@ -69,6 +73,11 @@ final class TableLockRule {
     this.job = job;
     sources = new CopySources(state);
     backfillColumns = new BackfillColumns(state);
+    timestamps = new BackfillTimestamps(state, job, sources.getBackfillStamp());
+  }
+
+  Set<Integer> getTimestampedTableIds() {
+    return timestamps.getTableIds();
   }
 
   CopySources getSources() {
@@ -84,22 +93,45 @@ final class TableLockRule {
   }
 
   /** See {@link SchemaStaging#lockForDdl}. */
-  Promise<Unit> lockForDdl(Set<Integer> tableIds, boolean isAdditive, StatementSettings settings) {
-    return phase == Phase.LOCKING || (phase == Phase.ONLINE && !isAdditive)
+  Promise<Unit> lockForDdl(
+      Set<Integer> tableIds, boolean isAdditive, Catalog view, StatementSettings settings) {
+    List<Integer> timestampedIds = timestamps.listTablesBeforeDdl(view);
+    return phase == Phase.LOCKING
+            || (phase == Phase.ONLINE && !(isAdditive && timestampedIds.isEmpty()))
         ? lockAlteredTables(tableIds, settings)
+            .then(_ -> timestamps.bufferTimestamps(timestampedIds, settings))
         : Promise.done();
   }
 
   /** See {@link Migration#prepareStatement}. */
   <T> Promise<StatementBody<T>> prepareStatement(
       StatementBody<T> body, TableAccess access, StatementSettings settings) {
+    // Such a statement accesses an altered table, and so locks it.
+    List<Integer> timestampedIds = timestamps.listTablesBeforeStatement(access);
+    TableAccess.Modification update = access.modification();
+    boolean isBackfill = update != null && backfillColumns.isBackfill(update);
+    return lockForStatement(body, access, isBackfill, settings)
+        .then(
+            prepared ->
+                timestamps
+                    .bufferTimestamps(timestampedIds, settings)
+                    .map(
+                        _ -> {
+                          if (isBackfill) {
+                            timestamps.recordBackfill(requireNonNull(update));
+                          }
+                          return prepared;
+                        }));
+  }
+
+  private <T> Promise<StatementBody<T>> lockForStatement(
+      StatementBody<T> body, TableAccess access, boolean isBackfill, StatementSettings settings) {
     Set<Integer> alteredIds = sources.listAlteredTableIds();
     Set<Integer> accessedIds = sources.listExistingTableIds(access.listReachableTableIds());
     boolean readsAnyTable = access.reads() == TableAccess.Reads.ANY_TABLE;
     sources.recordAccess(readsAnyTable ? alteredIds : accessedIds);
-    TableAccess.Modification update = access.modification();
-    if (update != null && backfillColumns.isBackfill(update)) {
-      return prepareBackfill(body, update, accessedIds, settings);
+    if (isBackfill) {
+      return prepareBackfill(body, requireNonNull(access.modification()), accessedIds, settings);
     }
     readLockedTableIds.retainAll(alteredIds);
     boolean accessesAlteredTable =
@@ -148,8 +180,7 @@ final class TableLockRule {
             .filter(table -> table.id() == tableId)
             .findAny()
             .orElseThrow();
-    // Every concurrent UPDATE reads the backfilled table.
-    return (listWrittenTableIds().contains(tableId) ? Promise.of(false) : tryClaimWrittenTables())
+    return tryClaimForBackfill(update)
         .then(
             isClaimed -> {
               if (!isClaimed) {
@@ -159,6 +190,26 @@ final class TableLockRule {
               phase = Phase.ONLINE;
               return Promise.of(rows -> runOnline(backfill, tableId, readTableIds, rows));
             });
+  }
+
+  /** Every concurrent UPDATE reads the backfilled table, but most do not read its timestamps. */
+  private Promise<Boolean> tryClaimForBackfill(TableAccess.Modification update) {
+    int tableId = update.table().getId();
+    if (listWrittenTableIds().contains(tableId)) {
+      return Promise.of(false);
+    }
+    if (update.timestampColumnIds().isEmpty()) {
+      return tryClaimWrittenTables();
+    }
+    return ActionTriggers.alwaysReplacesTimestamps(update.table().getTable())
+        ? state
+            .getTableClaims()
+            .tryClaimTable(
+                requireNonNull(backfilledTable),
+                TableClaims.getTimestampsId(tableId),
+                TableClaims.Claimant.BLOCK)
+            .then(isClaimed -> isClaimed ? tryClaimWrittenTables() : Promise.of(false))
+        : Promise.of(false);
   }
 
   /** See {@link Migration#finishStatement}. */
