@@ -9,6 +9,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cancellation {
   private @Nullable SqlException cause;
+  private long timeoutMillis = Long.MAX_VALUE;
+
+  /** Announces that the statement will be cancelled {@code newTimeoutMillis} after its start. */
+  public void setTimeoutMillis(long newTimeoutMillis) {
+    timeoutMillis = newTimeoutMillis;
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if the statement has no timeout. */
+  public long getTimeoutMillis() {
+    return timeoutMillis;
+  }
 
   /** Makes the statement fail with {@code error}. */
   public void cancel(SqlException error) {

@@ -24,6 +24,7 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
 
   @BeforeEach
   void createTables() {
+    TreeDeleteSwitch.disableTreeDeletes(simulation);
     client.query("CREATE TABLE projects (id int PRIMARY KEY)");
     client.query(
         """

@@ -206,6 +206,7 @@ class CascadeMemoryTest {
   private void loadComments(int workspaceCount, int threadLength, boolean hasTwoPaths) {
     cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 12, UNDETACHED_THRESHOLDS);
     simulation = cluster.getSimulation();
+    TreeDeleteSwitch.disableTreeDeletes(simulation);
     SimulatedConnection connection = cluster.connect(0);
     connection.query("CREATE TABLE workspaces (id int PRIMARY KEY)");
     connection.query(

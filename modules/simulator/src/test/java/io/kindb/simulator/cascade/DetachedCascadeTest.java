@@ -60,6 +60,7 @@ class DetachedCascadeTest {
 
   /** Post 1 has {@code threadCount} threads, and post 2 has one. */
   private void createThreads(int threadCount) {
+    TreeDeleteSwitch.disableTreeDeletes(simulation);
     client.query(
         """
         CREATE TABLE posts (id int PRIMARY KEY);

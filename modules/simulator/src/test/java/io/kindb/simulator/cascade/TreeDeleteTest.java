@@ -197,7 +197,7 @@ class TreeDeleteTest {
       strings = {
         "UPDATE tasks SET body = repeat('x', 1500000) WHERE id = 200",
         "INSERT INTO comments SELECT 1000 + n, 200 + n % 4 FROM generate_series(1, 8200) n",
-        "INSERT INTO comments SELECT 300 - n, NULL, 301 - n FROM generate_series(1, 10) n",
+        "INSERT INTO comments SELECT 300 - n, NULL, greatest(301 - n, 290) FROM generate_series(1, 8300) n",
         "SET cascade_wait = '5s'"
       })
   void treeBeyondALimitTakesSteps(String statement) {
@@ -210,6 +210,55 @@ class TreeDeleteTest {
   }
 
   @Test
+  void chainAboveTheLimitOfAShallowTreeNeedsNoStep() {
+    insertChain(9_000);
+
+    client.query(DELETE);
+
+    assertThat(countRows()).isEqualTo("[[1, 2, 2, 4, 8]]");
+    assertThat(stepCount).isZero();
+  }
+
+  @Test
+  void rowThatLeavesAChainDuringTheSearchSurvivesWithItsDescendants() {
+    insertChain(500);
+
+    Promise<SqlResult> delete = client.execute(DELETE);
+    simulation.runUntil(() -> searchCount > 300);
+    other.query("UPDATE comments SET parent_id = 315 WHERE id = 200");
+    simulation.await(delete).requireSuccess();
+
+    assertThat(treePrepareCount).isPositive();
+    assertThat(countRows()).isEqualTo("[[1, 2, 2, 4, 409]]");
+  }
+
+  @Test
+  void searchOfAChainLeavesTimeForTheCommitBeforeTheStatementTimeout() {
+    insertChain(1_000);
+    delaySearches();
+    client.query("SET statement_timeout = '8s'");
+
+    client.query(DELETE);
+
+    assertThat(treePrepareCount).isZero();
+    assertThat(other.query("SELECT id FROM workspaces")).hasToString("[[1]]");
+  }
+
+  @Test
+  void searchOfAChainCanBeCancelled() {
+    insertChain(1_000);
+    delaySearches();
+
+    Promise<SqlResult> delete = client.execute(DELETE);
+    simulation.runUntil(() -> searchCount > 100);
+    other.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'DELETE%'");
+    simulation.runUntil(delete::isDone, 1_000);
+
+    assertThat(delete.getValue().error()).hasMessageContaining("canceling statement");
+    assertThat(countRows()).isEqualTo("[[2, 4, 4, 8, 1016]]");
+  }
+
+  @Test
   void deletesOfChildlessRowsStopSearching() {
     client.query("INSERT INTO comments SELECT 1000 + n, 200 FROM generate_series(0, 99) n");
 
@@ -218,6 +267,24 @@ class TreeDeleteTest {
     }
 
     assertThat(searchCount).isBetween(5, 12);
+  }
+
+  /** The comments from 299 downwards each reference the next higher one. */
+  private void insertChain(int rowCount) {
+    client.query(
+        "INSERT INTO comments SELECT 300 - n, NULL, 301 - n FROM generate_series(1, %d) n"
+            .formatted(rowCount));
+    simulation.runFor(1_000);
+    searchCount = 0;
+  }
+
+  private void delaySearches() {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ListChildEntries
+                ? 20
+                : 0);
   }
 
   /** Runs {@code statement} in another session, between the delete's search and its commit. */

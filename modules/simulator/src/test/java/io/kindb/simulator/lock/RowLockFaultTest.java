@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
+import io.kindb.simulator.cascade.TreeDeleteSwitch;
 import io.kindb.simulator.cluster.RowLockTestBase;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
@@ -23,6 +24,7 @@ class RowLockFaultTest extends RowLockTestBase {
   /** Enough rows that every partition has one. */
   @BeforeEach
   void addTasks() {
+    TreeDeleteSwitch.disableTreeDeletes(simulation);
     client.query("INSERT INTO tasks SELECT id, 2, 0 FROM generate_series(100, 163) id");
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.simulator.cascade.TreeDeleteSwitch;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
@@ -19,6 +20,7 @@ class ProbePathCountTest extends TwoSessionTestBase {
 
   @Test
   void doesNotFollowEveryPathThroughAChainOfDiamonds() {
+    TreeDeleteSwitch.disableTreeDeletes(simulation);
     client.executeQuery("CREATE TABLE t0 (id int PRIMARY KEY); INSERT INTO t0 VALUES (0)");
     for (int depth = 1; depth <= 14; depth++) {
       client.executeQuery(

@@ -2,6 +2,7 @@ package io.kindb.simulator.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.simulator.cascade.TreeDeleteSwitch;
 import io.kindb.simulator.cluster.RowLockTestBase;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.NetworkConditions;
@@ -16,6 +17,7 @@ class LongCheckTest extends RowLockTestBase {
   /** A walk along the chain takes 400 round trips or more, of 10 ms each. */
   @BeforeEach
   void createChain() {
+    TreeDeleteSwitch.disableTreeDeletes(simulation);
     client.query("CREATE TABLE unrelated (id int PRIMARY KEY, counter int)");
     client.query(
         """

@@ -20,6 +20,7 @@ final class StatementTimer {
     expired = false;
     long timeoutMillis = settings.getCurrent().getStatementTimeoutMillis();
     if (timeoutMillis > 0) {
+      interruption.getCancellation().setTimeoutMillis(timeoutMillis);
       timer =
           loop.schedule(
               timeoutMillis,

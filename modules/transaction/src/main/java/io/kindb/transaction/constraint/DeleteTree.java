@@ -22,6 +22,8 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.StatementSettings;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -36,16 +38,31 @@ import java.util.TreeMap;
  * <p>The search follows entries, reads no row and confirms no leader, so its result may be wrong in
  * any way. The commit's conditions verify it: each row still holds the reference through which it
  * was first found (I1, I8), and no row has another entry below it.
+ *
+ * <p>A level of the search takes one round trip, where a level of steps takes two and a sync of the
+ * log. So the limits grow with the depth, and a long chain is deleted this way too.
  */
 public final class DeleteTree {
   private static final int MAX_PARTITION_COUNT = 2_048;
-  private static final int MAX_DEPTH = 8;
+
+  /** Each level beyond this depth raises the limits on entries, partitions and time. */
+  private static final int BASE_DEPTH = 8;
+
+  private static final int ENTRIES_PER_EXTRA_LEVEL = 8;
+  private static final long MILLIS_PER_EXTRA_LEVEL = 100;
+
+  /** The commit is built in one task of the event loop. */
+  private static final int MAX_DEEP_ENTRY_COUNT = 1 << 18;
+
   private static final int MIN_REQUEST_LIMIT = 32;
 
   /** One partition may hold this many times its even share of a level. */
   private static final int MAX_SKEW = 4;
 
   private static final long TIMEOUT_MILLIS = 1_000;
+
+  /** The search takes at most this fraction of a limited wait, so that the delete commits in it. */
+  private static final int WAIT_DIVISOR = 4;
 
   /** Bounds the time for which one task of the event loop builds or checks the conditions. */
   private static final int MAX_RANGES_PER_ENTRY = 8;
@@ -63,8 +80,10 @@ public final class DeleteTree {
 
   private final Gateway gateway;
   private final byte[] rootKey;
-  private final int maxEntryCount;
-  private final long deadlineMillis;
+  private final int baseEntryCount;
+  private final long startMillis;
+  private final long maxSearchMillis;
+  private final Cancellation cancellation;
 
   /** For each row, the entries that lead to it, starting with the one that found it. */
   private final Map<byte[], List<byte[]>> entryKeysByRowKey = KeyMap.createMap();
@@ -79,11 +98,23 @@ public final class DeleteTree {
   private boolean abandoned;
   private boolean hasBlockingEntry;
 
-  public DeleteTree(Gateway gateway, TableSchema table, byte[] rootKey, int maxEntryCount) {
+  /** {@code baseEntryCount} limits the entries of a tree of up to {@link #BASE_DEPTH} levels. */
+  public DeleteTree(
+      Gateway gateway,
+      TableSchema table,
+      byte[] rootKey,
+      int baseEntryCount,
+      StatementSettings settings) {
     this.gateway = gateway;
-    this.maxEntryCount = maxEntryCount;
+    this.baseEntryCount = baseEntryCount;
     this.rootKey = rootKey;
-    deadlineMillis = gateway.loop().getMonotonicMillis() + TIMEOUT_MILLIS;
+    cancellation = settings.cancellation();
+    startMillis = gateway.loop().getMonotonicMillis();
+    long waitMillis =
+        Math.min(
+            cancellation.getTimeoutMillis(),
+            settings.cascadeWaitMillis() < 0 ? Long.MAX_VALUE : settings.cascadeWaitMillis());
+    maxSearchMillis = Math.max(TIMEOUT_MILLIS, waitMillis / WAIT_DIVISOR);
     reservation = gateway.loop().getMemoryBudget().createReservation(MemoryClass.TREE_DELETES);
     addRow(table, rootKey);
   }
@@ -154,7 +185,7 @@ public final class DeleteTree {
     entryKeysByRowKey.put(key, new ArrayList<>(1));
     partitionIds.add(Keys.getPartitionId(key));
     abandoned |=
-        partitionIds.size() > MAX_PARTITION_COUNT
+        partitionIds.size() > MAX_PARTITION_COUNT + getExtraLevelCount()
             || table.getTable().state() != ElementState.PUBLIC
             || !gateway.router().isLikelyAvailable(Keys.getPartitionId(key));
     for (Edge edge : table.getChildEdges()) {
@@ -163,7 +194,26 @@ public final class DeleteTree {
       ranges.add(new ChildRange(edge, prefix, new ArrayList<>(0)));
       addHeapBytes(HEAP_BYTES_PER_RANGE, prefix);
     }
-    abandoned |= ranges.size() > MAX_RANGES_PER_ENTRY * maxEntryCount;
+    abandoned |=
+        ranges.size()
+            > Math.min(MAX_RANGES_PER_ENTRY * getMaxEntryCount(), 2 * MAX_DEEP_ENTRY_COUNT);
+  }
+
+  private int getExtraLevelCount() {
+    return Math.max(0, depth - BASE_DEPTH);
+  }
+
+  private int getMaxEntryCount() {
+    return Math.min(
+        MAX_DEEP_ENTRY_COUNT, baseEntryCount + ENTRIES_PER_EXTRA_LEVEL * getExtraLevelCount());
+  }
+
+  /** No request waits longer than {@link #TIMEOUT_MILLIS}. */
+  private long computeDeadlineMillis() {
+    long searchMillis = TIMEOUT_MILLIS + MILLIS_PER_EXTRA_LEVEL * getExtraLevelCount();
+    return Math.min(
+        gateway.loop().getMonotonicMillis() + TIMEOUT_MILLIS,
+        startMillis + Math.min(searchMillis, maxSearchMillis));
   }
 
   private void addHeapBytes(int overheadBytes, byte[] key) {
@@ -191,7 +241,9 @@ public final class DeleteTree {
     if (abandoned || listedRangeCount == ranges.size()) {
       return Promise.of(false);
     }
-    if (depth++ == MAX_DEPTH) {
+    depth++;
+    long deadlineMillis = computeDeadlineMillis();
+    if (cancellation.isCancelled() || gateway.loop().getMonotonicMillis() >= deadlineMillis) {
       abandoned = true;
       return Promise.of(false);
     }
@@ -202,18 +254,20 @@ public final class DeleteTree {
           .add(range);
     }
     listedRangeCount = ranges.size();
-    int remainingCount = maxEntryCount - entryCount;
+    int remainingCount = getMaxEntryCount() - entryCount;
     int limit =
         Math.min(
             remainingCount + 1,
             Math.max(MIN_REQUEST_LIMIT, MAX_SKEW * remainingCount / rangesByPartitionId.size()));
     var responses = new ArrayList<Promise<Boolean>>(rangesByPartitionId.size());
     rangesByPartitionId.forEach(
-        (partitionId, batch) -> responses.add(listEntries(partitionId, batch, limit)));
+        (partitionId, batch) ->
+            responses.add(listEntries(partitionId, batch, limit, deadlineMillis)));
     return Promise.all(responses).map(_ -> true);
   }
 
-  private Promise<Boolean> listEntries(int partitionId, List<ChildRange> batch, int limit) {
+  private Promise<Boolean> listEntries(
+      int partitionId, List<ChildRange> batch, int limit, long deadlineMillis) {
     var request =
         new PartitionRequest.ListChildEntries(
             batch.stream().map(ChildRange::prefix).toList(), limit);
@@ -237,7 +291,7 @@ public final class DeleteTree {
         entryCount += Math.ceilDiv(entryKey.length, Keys.MAX_SHORT_KEY_LENGTH);
         hasBlockingEntry |= !range.edge.getDeleteBehavior().changesChildren();
         addHeapBytes(HEAP_BYTES_PER_ENTRY, entryKey);
-        if (abandoned || entryCount > maxEntryCount || hasBlockingEntry) {
+        if (abandoned || entryCount > getMaxEntryCount() || hasBlockingEntry) {
           return false;
         }
         range.entryKeys.add(entryKey);

@@ -174,7 +174,11 @@ final class WriteAttempt {
     TreeDeletePolicy policy = state.getResources().treeDeletes();
     var tree =
         new DeleteTree(
-            state.getGateway(), root.table(), root.change().key(), policy.getMaxEntryCount());
+            state.getGateway(),
+            root.table(),
+            root.change().key(),
+            policy.getMaxEntryCount(),
+            settings);
     Row base = root.change().base();
     return tree.searchDescendants()
         .then(
