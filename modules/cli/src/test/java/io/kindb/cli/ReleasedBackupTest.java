@@ -66,6 +66,9 @@ class ReleasedBackupTest {
     Object host = source.getAddress(0);
     TestCluster.waitUntil(
         () -> assertSuccess("status", "--host", host).contains("Its retention is 90d"));
+    // The extracted fixture is a copy of its cluster.
+    assertSuccess(
+        "backup", "start", "--host", host, "--to", "file:///proc/self/cwd/archive", "--force");
     assertThat(countRows(source)).containsExactly(5L, 50L);
     assertThat(source.queryNumbers(0, "SELECT row_count FROM kindb.archived_deletes"))
         .containsExactly(51L);

@@ -129,6 +129,27 @@ class BackupOwnershipTest {
     assertBackupContinues(backup);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesOfTheLastReleaseOwnTheBackupUnlessTheyAreCopies(boolean areCopies) {
+    BackupFixture backup = BackupFixture.start(3);
+    backup.startBackup(DAY_SECONDS);
+
+    backup.restartNodes(
+        machines -> {
+          machines.forEach(machine -> machine.getDisk().deleteFile("backup/ownership"));
+          if (areCopies) {
+            machines.forEach(BackupOwnershipTest::replaceDiskByCopy);
+          }
+        });
+
+    if (areCopies) {
+      assertStartIsRefused(backup);
+    } else {
+      assertBackupContinues(backup);
+    }
+  }
+
   private static void replaceDiskByCopy(SimulatedNode machine) {
     machine.restoreDisk(machine.copyDisk());
   }
