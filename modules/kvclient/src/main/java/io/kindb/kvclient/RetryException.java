@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.OperationalFailure;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ends an attempt that changed nothing and may succeed if it is repeated. */
@@ -65,33 +66,43 @@ public final class RetryException extends RuntimeException implements Operationa
   private final Reason reason;
   private final byte @Nullable [] key;
   private final @Nullable RowLockMode lockMode;
-  private final boolean retainsLock;
+  private final transient List<LockTarget> retainedTargets;
 
   public RetryException(Reason reason) {
     this(reason, null);
   }
 
   public RetryException(Reason reason, byte @Nullable [] key) {
-    this(reason, key, null, false);
+    this(reason, key, null, List.of());
   }
 
   private RetryException(
-      Reason reason, byte @Nullable [] key, @Nullable RowLockMode lockMode, boolean retainsLock) {
+      Reason reason,
+      byte @Nullable [] key,
+      @Nullable RowLockMode lockMode,
+      List<LockTarget> retainedTargets) {
     super(reason.message, null, false, false);
     this.reason = reason;
     this.key = key;
     this.lockMode = lockMode;
-    this.retainsLock = retainsLock;
+    this.retainedTargets = retainedTargets;
   }
 
   /** Returns the retry of an attempt that another transaction's lock on {@code target} blocks. */
   public static RetryException forLock(LockTarget target) {
-    return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode(), false);
+    return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode(), List.of());
   }
 
-  /** As {@link #forLock}, but the next attempt begins with the lock on {@code target}. */
-  public static RetryException forRetainedLock(LockTarget target) {
-    return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode(), true);
+  /**
+   * As {@link #forLock}, but the next attempt begins with the locks on {@code targets}, or at least
+   * with that on {@code busyTarget}, which is one of them.
+   */
+  public static RetryException forRetainedLocks(LockTarget busyTarget, List<LockTarget> targets) {
+    return new RetryException(
+        Reason.ROW_LOCKED,
+        busyTarget.key(),
+        busyTarget.mode(),
+        targets.stream().map(target -> new LockTarget(target.key(), target.mode())).toList());
   }
 
   /**
@@ -167,7 +178,12 @@ public final class RetryException extends RuntimeException implements Operationa
   }
 
   public boolean retainsLock() {
-    return retainsLock;
+    return !retainedTargets.isEmpty();
+  }
+
+  /** Returns the {@code targets} of {@link #forRetainedLocks}, without their rows. */
+  public List<LockTarget> getRetainedTargets() {
+    return retainedTargets;
   }
 
   /** Returns the error for a client whose statement is not retried any more. */

@@ -84,6 +84,7 @@ public final class TransactionLocks implements LockRegistry.Member {
   private long waitMillis;
   private WaitCounts waitCounts = WaitCounts.NONE;
   private int processId;
+  private int uncountedLockCount;
   private @Nullable LockWait currentWait;
   private @Nullable Promise<Unit> schemaWaitDeadlock;
   private boolean closed;
@@ -112,6 +113,16 @@ public final class TransactionLocks implements LockRegistry.Member {
   @Override
   public int getLockCount() {
     return held.getSize();
+  }
+
+  /** As {@link #getLockCount}, without those that the statement's next attempt takes again. */
+  public int getCountedLockCount() {
+    return Math.max(0, held.getSize() - uncountedLockCount);
+  }
+
+  /** {@code lockCount} applies until the next call or release. */
+  public void setUncountedLockCount(int lockCount) {
+    uncountedLockCount = lockCount;
   }
 
   /** Returns how many of the locks belong to no write of the same row. */
@@ -210,6 +221,7 @@ public final class TransactionLocks implements LockRegistry.Member {
   }
 
   private Promise<Unit> releaseRange(long startNumber, long endNumber) {
+    uncountedLockCount = 0;
     IntSet heldPartitionIds = held.removeLocks(startNumber);
     IntSet otherPartitionIds = removeUngrantedNumbers(startNumber);
     otherPartitionIds.removeAll(heldPartitionIds);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +38,6 @@ class AncestorLockQueueTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("between attempts, the write keeps only the awaited lock, out of key order")
   void largeWriteDoesNotDeadlockWithLocksInKeyOrder() {
     String series = createAccounts(5_000);
     String lockAccount = "SELECT FROM accounts WHERE id = %d FOR UPDATE;";
@@ -56,6 +55,48 @@ class AncestorLockQueueTest extends MemoryTestBase {
 
     assertThatCode(() -> simulation.await(Promise.all(List.of(write, orderedLocks))))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void largeWriteWalksItsAncestorsOnlyTwiceHoweverManyAreBusy() {
+    String series = createAccounts(5_000);
+    var holders = new ArrayList<RecordingClient>();
+    for (int id = 100; id <= 2_000; id += 100) {
+      var holder = new RecordingClient(simulation, cluster.getSessionFactory(2));
+      holder.executeQuery("BEGIN; SELECT FROM accounts WHERE id = %d FOR UPDATE".formatted(id));
+      holders.add(holder);
+    }
+    var counter = new ReadCounter(simulation);
+    client.executeQuery(
+        "BEGIN; INSERT INTO fees SELECT g, g + 2000 FROM generate_series(1, 3000) g");
+    client.executeQuery("ROLLBACK");
+    long uncontendedReadCount = counter.getReadCount() * 5L / 3;
+
+    counter = new ReadCounter(simulation);
+    Promise<Unit> write =
+        client.session.executeQuery("BEGIN; INSERT INTO fees SELECT g, g" + series + "; COMMIT");
+    for (RecordingClient holder : holders) {
+      simulation.runFor(1_000);
+      holder.executeQuery("COMMIT");
+    }
+    simulation.await(write);
+
+    assertThat((long) counter.getReadCount()).isLessThan(3 * uncontendedReadCount);
+  }
+
+  /** With the locks on its 48,000 ancestors, the write would exceed the limit of a transaction. */
+  @Test
+  void waitDoesNotCountTheAncestorsAgainstTheSizeLimit() {
+    String series = createAccounts(24_000);
+    other.executeQuery("BEGIN; SELECT FROM accounts WHERE id = 900 FOR UPDATE");
+    Promise<Unit> write =
+        client.session.executeQuery("BEGIN; INSERT INTO fees SELECT g, g" + series);
+    simulation.runFor(5_000);
+    assertThat(write.isDone()).isFalse();
+
+    other.executeQuery("COMMIT");
+
+    assertThatCode(() -> simulation.await(write)).doesNotThrowAnyException();
   }
 
   /** Returns a FROM clause that generates the accounts' numbers. */

@@ -56,7 +56,10 @@ final class AncestorCheck {
                 () ->
                     reservation.tryResize(graph.getAncestorBytes())
                         ? scope.locks().acquireLocks(targets)
-                        : scope.locks().lockOrRetry(targets, RetryException::forRetainedLock))
+                        : scope
+                            .locks()
+                            .lockOrRetry(
+                                targets, busy -> RetryException.forRetainedLocks(busy, targets)))
             .andFinally(reservation::close);
     return locked.map(
         results -> {

@@ -52,7 +52,7 @@ public final class AttemptLocks {
   }
 
   int getLockCount() {
-    return locks.get().getLockCount();
+    return locks.get().getCountedLockCount();
   }
 
   boolean isHeld(LockTarget target) {

@@ -64,7 +64,7 @@ record AttemptMode(Access access, Set<Flag> flags, int conflictCount, int supers
   /**
    * A failed attempt.
    *
-   * @param retainsLock see {@link RetryException#forRetainedLock}
+   * @param retainsLock see {@link RetryException#forRetainedLocks}
    * @param canRunBody false if the body has had effects that cannot be repeated
    */
   record Failure(

@@ -329,6 +329,16 @@ public final class StatementRun<T> {
       retries = new RetryWait(state, settings.lockSettings());
     }
     RetryWait wait = retries;
+    Promise<Unit> ancestorsLocked =
+        blockedLock != null && mode.hasFlag(Flag.HOLDS_AWAITED_LOCKS)
+            ? new AncestorLockWait(
+                    state, schema, state.createCancellationCheck(settings.cancellation()))
+                .tryAcquireLocks(retry.getRetainedTargets())
+            : null;
+    if (ancestorsLocked != null) {
+      state.recordAwaitedRow(requireNonNull(blockedLock).key());
+      return ancestorsLocked.recover(failure -> handleWaitFailure(schema, failure));
+    }
     return undoAttempt(transition.repetition(), retry)
         .then(
             _ ->
@@ -428,10 +438,13 @@ public final class StatementRun<T> {
                   ? Promise.done()
                   : state.releaseStatementLocks(mark);
             },
-            failure ->
-                failure instanceof RetryException retry
-                    ? prepareRetry(schema, retry)
-                    : Promise.failed(failure));
+            failure -> handleWaitFailure(schema, failure));
+  }
+
+  private Promise<Unit> handleWaitFailure(Schema schema, RuntimeException failure) {
+    return failure instanceof RetryException retry
+        ? prepareRetry(schema, retry)
+        : Promise.failed(failure);
   }
 
   /** Has no effect under REPEATABLE READ, or on a pinned snapshot. */

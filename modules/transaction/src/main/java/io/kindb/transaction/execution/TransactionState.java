@@ -365,6 +365,7 @@ public final class TransactionState {
     if (locks != null) {
       awaitedRowKeys = null;
       retainedLockMark = locks.getMark();
+      locks.setUncountedLockCount(0);
     }
   }
 
