@@ -23,6 +23,8 @@ final class ReplicaAudit {
   /** A replica that is behind or moving at one log index is usually present at a later one. */
   private static final int MAX_ATTEMPT_COUNT = 4;
 
+  private static final int PAUSE_FACTOR = 3;
+  private static final long MAX_PAUSE_MILLIS = 1_000;
   private static final long CHECKSUM_TIMEOUT_MILLIS = 30_000;
   private static final long CATCH_UP_TIMEOUT_MILLIS = 2_000;
   private static final long POLL_INTERVAL_MILLIS = 10;
@@ -43,14 +45,24 @@ final class ReplicaAudit {
     return Parallel.forEach(
         partitionIds,
         CONCURRENT_PARTITION_COUNT,
-        partitionId ->
-            checkPartition(partitionId, MAX_ATTEMPT_COUNT)
-                .map(
-                    unit -> {
-                      tally.comparedPartitionCount++;
-                      progressListener.run();
-                      return unit;
-                    }));
+        partitionId -> {
+          long startMillis = gateway.loop().getMonotonicMillis();
+          return checkPartition(partitionId, MAX_ATTEMPT_COUNT)
+              .then(
+                  _ -> {
+                    tally.comparedPartitionCount++;
+                    progressListener.run();
+                    return pauseIfContended(gateway.loop().getMonotonicMillis() - startMillis);
+                  });
+        });
+  }
+
+  /** Six busy worker threads on each node would take most of the CPU time from its event loops. */
+  private Promise<Unit> pauseIfContended(long durationMillis) {
+    EventLoop loop = gateway.loop();
+    return loop.getScheduler().getLongReads().isContended()
+        ? loop.sleep(Math.min(PAUSE_FACTOR * durationMillis, MAX_PAUSE_MILLIS))
+        : Promise.done();
   }
 
   private Promise<Unit> checkPartition(int partitionId, int remainingAttemptCount) {

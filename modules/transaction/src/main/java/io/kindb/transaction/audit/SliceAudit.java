@@ -23,6 +23,12 @@ final class SliceAudit {
   /** A page passes through two event loops and a worker thread, and mostly waits for them. */
   private static final int CONCURRENT_PARTITION_COUNT = 4;
 
+  /**
+   * In a smaller cluster the waits are short, and pages that do not yield to short statements would
+   * saturate the CPUs. See journal/design/audit-at-scale.md.
+   */
+  private static final int MIN_LARGE_NODE_COUNT = 12;
+
   private final Gateway gateway;
   private final Schema schema;
   private final ConstraintErrors errors;
@@ -90,7 +96,9 @@ final class SliceAudit {
   private Promise<Unit> auditPartition(int partitionId) {
     WriteScope scope = createScope(snapshot);
     scope.keys().restrictScans(List.of(partitionId));
-    scope.keys().disableYielding();
+    if (gateway.cluster().getMemberIds().size() >= MIN_LARGE_NODE_COUNT) {
+      scope.keys().disableYielding();
+    }
     var orphanSearch = new OrphanSearch(scope, createScope(null));
     return Parallel.forEach(
             tables,
