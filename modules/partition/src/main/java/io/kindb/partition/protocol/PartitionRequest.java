@@ -670,11 +670,18 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * about {@code maxBytes}, and has at least one.
    *
    * @param limitsRoots whether a summary has no roots if those alone exceed {@code maxBytes}
+   * @param minRowCount if positive, no summary has roots, and those with fewer rows are omitted,
+   *     except for the last one of a response that has more
    */
   @Tag(100)
   @Since(5)
-  record ListDeletes(TransactionId maxId, int maxBytes, @Since(6) boolean limitsRoots)
-      implements PartitionRequest<PartitionResponse.Deletes> {}
+  record ListDeletes(
+      TransactionId maxId, int maxBytes, @Since(6) boolean limitsRoots, @Since(6) long minRowCount)
+      implements PartitionRequest<PartitionResponse.Deletes> {
+    public ListDeletes(TransactionId maxId, int maxBytes, boolean limitsRoots) {
+      this(maxId, maxBytes, limitsRoots, 0);
+    }
+  }
 
   /**
    * Reads about {@code maxBytes} of the pages of a delete after {@code afterPageId}. It omits those

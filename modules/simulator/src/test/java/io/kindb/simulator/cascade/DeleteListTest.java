@@ -6,7 +6,10 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code kindb.deletes} with deletes whose roots exceed a response. */
 class DeleteListTest {
@@ -37,6 +40,53 @@ class DeleteListTest {
     var cluster = SimulatedCluster.startInVersion(1, 3, 8, ClusterVersion.LATEST - 1);
 
     assertThat(deleteRows(cluster).query(SUMS)).hasToString(EXPECTED_SUMS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.LATEST - 1, ClusterVersion.LATEST})
+  void lowerBoundOnRowCountSelectsTheSameRowsAsAnyOtherCondition(int clusterVersion) {
+    SimulatedConnection client =
+        deleteRows(SimulatedCluster.startInVersion(1, 3, 8, clusterVersion));
+    client.query("CREATE TABLE tasks (id int PRIMARY KEY)");
+    for (int rowCount = 1; rowCount <= 600; rowCount += 3) {
+      client.query("INSERT INTO tasks SELECT generate_series(1, %d)".formatted(rowCount));
+      client.query("DELETE FROM tasks");
+    }
+
+    String query =
+        "SELECT delete_id, count(*), min(key), max(row_count), max(role_name) FROM kindb.deletes WHERE %s GROUP BY 1 ORDER BY 1";
+    for (String condition : List.of("> 64", ">= 301", "= 598", "> 2999", ">= 8999", "> 8999")) {
+      assertThat(client.query(query.formatted("row_count " + condition)))
+          .as(condition)
+          .isEqualTo(client.query(query.formatted("row_count + 0 " + condition)));
+    }
+  }
+
+  @Test
+  void partitionsOmitSmallDeletesUnderALowerBound() {
+    var cluster = SimulatedCluster.start(1, 3, 2);
+    SimulatedConnection client = cluster.connect(0);
+    client.query("CREATE TABLE tasks (id int PRIMARY KEY)");
+    client.query("INSERT INTO tasks SELECT generate_series(1, 10000)");
+    client.query("DELETE FROM tasks WHERE id > 9500");
+    for (int id = 1; id <= 9_500; id++) {
+      client.query("DELETE FROM tasks WHERE id = " + id);
+    }
+    int[] summaryCount = {0};
+    cluster
+        .getSimulation()
+        .addCallObserver(
+            (_, _, _, response) ->
+                response.onValue(
+                    value -> {
+                      if (value instanceof PartitionResponse.Deletes list) {
+                        summaryCount[0] += list.deletes().size();
+                      }
+                    }));
+
+    assertThat(client.query("SELECT count(*) FROM kindb.deletes WHERE row_count > 400"))
+        .containsExactly(List.of(500L));
+    assertThat(summaryCount[0]).isLessThan(10);
   }
 
   private static SimulatedConnection deleteRows(SimulatedCluster cluster) {

@@ -28,6 +28,7 @@ import io.kindb.sql.execution.Values;
 import io.kindb.sql.execution.VirtualScan;
 import io.kindb.sql.execution.Window;
 import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.DerivedTableRewriter;
 import io.kindb.sql.logical.IndexBindings;
@@ -129,11 +130,15 @@ public final class Optimizer {
     return switch (plan) {
       case JoinBlock block -> planBlock(block).operator();
       case ValuesNode node -> new Values(node.rows());
-      case VirtualScanNode node -> new VirtualScan(node.table());
+      case VirtualScanNode node -> new VirtualScan(node.table(), BoundConstant.TRUE);
       case WorkingTableNode node -> new RecursiveUnion.WorkingTable(node.name());
       case MaterializeNode node ->
           sharedOperators.computeIfAbsent(
               node, _ -> new Materialize(node.name(), createOperator(node.definition())));
+      case FilterNode(VirtualScanNode scan, BoundExpression predicate) ->
+          new Filter(
+              context.recordEstimate(new VirtualScan(scan.table(), predicate), estimateNode(scan)),
+              predicate);
       case FilterNode node -> new Filter(createOperator(node.input()), node.predicate());
       case ProjectNode node -> new Project(createOperator(node.input()), node.expressions());
       case SortNode node ->

@@ -20,7 +20,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,11 @@ final class DeleteView {
       @Nullable Table table,
       DeletePage.@Nullable Root root,
       @Nullable String roleName) {}
+
+  private interface ScanFactory {
+    Supplier<Promise<List<DeleteSummary>>> openScan(
+        DeleteHistory deletes, EvaluationContext context, long minRowCount);
+  }
 
   /** Turns the consecutive parts of each delete into rows. */
   private static final class RowCollector {
@@ -106,13 +110,16 @@ final class DeleteView {
   private DeleteView() {}
 
   static RelationDefinition<?> defineRetained() {
-    return defineView("deletes", (deletes, _) -> deletes.scanDeletes());
+    return defineView(
+        "deletes",
+        (deletes, context, minRowCount) ->
+            deletes.scanDeletes(minRowCount, context::throwIfCancelled));
   }
 
   static RelationDefinition<?> defineArchived() {
     return defineView(
         "archived_deletes",
-        (deletes, context) ->
+        (deletes, context, _) ->
             deletes
                 .archive()
                 .scanDeletes(
@@ -136,16 +143,15 @@ final class DeleteView {
     return (Math.clamp(time, epoch, epoch + MAX_UNIX_MICROS) - epoch) << HybridClock.LOGICAL_BITS;
   }
 
-  private static RelationDefinition<RootRow> defineView(
-      String name,
-      BiFunction<DeleteHistory, EvaluationContext, Supplier<Promise<List<DeleteSummary>>>>
-          scanFactory) {
+  private static RelationDefinition<RootRow> defineView(String name, ScanFactory scanFactory) {
     return RelationDefinition.<RootRow>defineStreamed(
             Namespace.KINDB,
             name,
-            (sources, rows, context) -> {
+            (sources, rows, context, lowerBounds) -> {
               Privileges.of(context).checkPrivilege(Role.Privilege.SUPERUSER, "view kindb." + name);
-              return listRoots(scanFactory.apply(sources.deletes(), context), rows, context);
+              long minRowCount = lowerBounds.getOrDefault("row_count", 0L);
+              return listRoots(
+                  scanFactory.openScan(sources.deletes(), context, minRowCount), rows, context);
             })
         .addColumn("delete_id", SqlType.TEXT, row -> DeleteIds.formatId(row.delete.deleteId()))
         .addColumn("table_name", SqlType.TEXT, row -> row.table == null ? null : row.table.name())

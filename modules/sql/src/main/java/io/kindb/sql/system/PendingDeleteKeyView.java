@@ -16,7 +16,7 @@ final class PendingDeleteKeyView {
       RelationDefinition.defineStreamed(
               Namespace.KINDB,
               "doomed_keys",
-              (_, rows, context) ->
+              (_, rows, context, _) ->
                   rows.getReads().scanPendingDeleteKeys(context.getNameScope().databaseId()))
           .addColumn("constraint_oid", SqlType.OID, key -> key.edge().getForeignKey().id())
           .addComputedColumn("key", SqlType.TEXT_ARRAY, PendingDeleteKeyView::formatValues);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,7 +30,10 @@ final class RelationDefinition<R> {
   /** Produces the objects of one scan from the tables' data, in pages. The last page is empty. */
   non-sealed interface StreamedSource<R> extends Origin<R> {
     Supplier<Promise<List<R>>> openScan(
-        SystemSources sources, RowAccess rows, EvaluationContext context);
+        SystemSources sources,
+        RowAccess rows,
+        EvaluationContext context,
+        Map<String, Long> lowerBounds);
   }
 
   /** Produces the objects of one scan. */
@@ -206,9 +210,13 @@ final class RelationDefinition<R> {
   }
 
   Supplier<Promise<List<@Nullable Object[]>>> streamRows(
-      SystemSources sources, RowAccess rows, EvaluationContext context) {
+      SystemSources sources,
+      RowAccess rows,
+      EvaluationContext context,
+      Map<String, Long> lowerBounds) {
     checkReadable(context);
-    Supplier<Promise<List<R>>> scan = ((StreamedSource<R>) source).openScan(sources, rows, context);
+    Supplier<Promise<List<R>>> scan =
+        ((StreamedSource<R>) source).openScan(sources, rows, context, lowerBounds);
     return () -> scan.get().map(objects -> computeRows(objects, context));
   }
 

@@ -6,6 +6,7 @@ import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.transaction.RowAccess;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,13 @@ public final class VirtualTable {
     return definition.isStreamed();
   }
 
-  /** Opens a scan whose calls yield the next rows, or an empty list at the end. */
+  /**
+   * Opens a scan whose calls yield the next rows, or an empty list at the end. It may omit the rows
+   * with a value below {@code lowerBounds}, which are by column name.
+   */
   public Supplier<Promise<List<@Nullable Object[]>>> streamRows(
-      RowAccess rows, EvaluationContext context) {
-    return definition.streamRows(sources, rows, context);
+      RowAccess rows, EvaluationContext context, Map<String, Long> lowerBounds) {
+    return definition.streamRows(sources, rows, context, lowerBounds);
   }
 
   /**

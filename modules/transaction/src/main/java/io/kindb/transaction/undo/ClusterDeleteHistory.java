@@ -30,9 +30,14 @@ public record ClusterDeleteHistory(
     Function<ZoneId, ConstraintErrors> errorFactory)
     implements DeleteHistory {
   @Override
-  public Supplier<Promise<List<DeleteSummary>>> scanDeletes() {
+  public Supplier<Promise<List<DeleteSummary>>> scanDeletes(
+      long minRowCount, Runnable cancellationCheck) {
+    if (LargeDeleteLister.isUsefulFor(gateway, minRowCount)) {
+      var lister = new LargeDeleteLister(gateway, minRowCount);
+      return () -> lister.fetchDeletes(cancellationCheck);
+    }
     return gateway.clusterVersion().isActive(ClusterFeature.UNDO)
-        ? new DeleteLister(gateway)::fetchDeletes
+        ? new DeleteLister(gateway, DeleteLister.MAX_ID)::fetchDeletes
         : () -> Promise.of(List.of());
   }
 

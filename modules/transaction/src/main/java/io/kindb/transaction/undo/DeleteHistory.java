@@ -7,8 +7,11 @@ import java.util.function.Supplier;
 
 /** One event loop's access to the deletes that can be undone. */
 public interface DeleteHistory {
-  /** Opens a scan, from the newest delete, whose calls yield an empty list at the end. */
-  Supplier<Promise<List<DeleteSummary>>> scanDeletes();
+  /**
+   * Opens a scan, from the newest delete, whose calls yield an empty list at the end. It may omit
+   * the deletes of fewer than {@code minRowCount} rows.
+   */
+  Supplier<Promise<List<DeleteSummary>>> scanDeletes(long minRowCount, Runnable cancellationCheck);
 
   DeleteArchive archive();
 

@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
  * The roots of a delete that exceed a response are read when it is their turn, a page at a time.
  */
 final class DeleteLister {
+  static final TransactionId MAX_ID = new TransactionId(Long.MAX_VALUE, 0);
+
   private static final int MAX_ROUND_BYTES = 8 << 20;
   private static final int ROUND_BUDGET_DIVISOR = 128;
 
@@ -42,12 +44,13 @@ final class DeleteLister {
     final int partitionId;
     final ArrayDeque<DeleteSummary> deletes = new ArrayDeque<>();
     final Map<TransactionId, Integer> omittedRootCountsById = new HashMap<>(0);
-    TransactionId maxId = new TransactionId(Long.MAX_VALUE, 0);
+    TransactionId maxId;
     int lastResponseCount;
     boolean hasMore = true;
 
-    Cursor(int partitionId) {
+    Cursor(int partitionId, TransactionId maxId) {
       this.partitionId = partitionId;
+      this.maxId = maxId;
     }
   }
 
@@ -67,14 +70,26 @@ final class DeleteLister {
   /** Some partition lacks the pages of the earlier deletes. */
   private long startTimestamp;
 
-  DeleteLister(Gateway gateway) {
+  /** Lists the deletes up to {@code maxId}. */
+  DeleteLister(Gateway gateway, TransactionId maxId) {
     this.gateway = gateway;
     cursors =
         IntStream.rangeClosed(1, gateway.getLatestSchema().getPartitionCount())
-            .mapToObj(Cursor::new)
+            .mapToObj(partitionId -> new Cursor(partitionId, maxId))
             .toList();
     long budgetBytes = gateway.loop().getMemoryBudget().getCapacityBytes();
     roundBytes = (int) Math.min(MAX_ROUND_BYTES, budgetBytes / ROUND_BUDGET_DIVISOR);
+  }
+
+  static int computeRequestWindow(Gateway gateway) {
+    int nodeCount = Math.max(3, gateway.cluster().getMemberIds().size());
+    return Math.min(REQUESTS_PER_NODE * nodeCount, MAX_REQUEST_WINDOW);
+  }
+
+  static TransactionId computePredecessor(TransactionId id) {
+    return id.origin() == 0
+        ? new TransactionId(id.timestamp() - 1, Integer.MAX_VALUE)
+        : new TransactionId(id.timestamp(), id.origin() - 1);
   }
 
   /**
@@ -131,9 +146,8 @@ final class DeleteLister {
                         && cursor.hasMore
                         && cursor.deletes.size() <= cursor.lastResponseCount / 2)
             .toList();
-    int nodeCount = Math.max(3, gateway.cluster().getMemberIds().size());
-    int windowSize = Math.min(REQUESTS_PER_NODE * nodeCount, MAX_REQUEST_WINDOW);
-    return Parallel.forEach(depleted, windowSize, this::fillCursor).map(_ -> mergeCursors());
+    return Parallel.forEach(depleted, computeRequestWindow(gateway), this::fillCursor)
+        .map(_ -> mergeCursors());
   }
 
   private Promise<Unit> fillCursor(Cursor cursor) {
@@ -157,11 +171,7 @@ final class DeleteLister {
               cursor.lastResponseCount = response.deletes().size();
               cursor.hasMore = response.hasMore();
               if (cursor.hasMore) {
-                TransactionId id = response.deletes().getLast().deleteId();
-                cursor.maxId =
-                    id.origin() == 0
-                        ? new TransactionId(id.timestamp() - 1, Integer.MAX_VALUE)
-                        : new TransactionId(id.timestamp(), id.origin() - 1);
+                cursor.maxId = computePredecessor(response.deletes().getLast().deleteId());
               }
               return Unit.VALUE;
             });

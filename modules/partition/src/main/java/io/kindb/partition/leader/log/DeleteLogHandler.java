@@ -28,6 +28,9 @@ public final class DeleteLogHandler {
 
   private static final int BYTES_PER_ROOT = 40;
 
+  /** Bounds the time for which a filtered list occupies a worker thread. */
+  private static final int MAX_FILTERED_PAGE_COUNT = 4_096;
+
   private final Leadership leadership;
   private final RetentionClock clock;
   private final DeleteLog log;
@@ -164,11 +167,14 @@ public final class DeleteLogHandler {
     boolean hasMore;
 
     private final long maxRootBytes;
+    private final long minRowCount;
     private @Nullable PageSums sums;
+    private int pageCount;
     private long remainingBytes;
 
     SummaryCollector(PartitionRequest.ListDeletes request) {
       remainingBytes = request.maxBytes();
+      minRowCount = request.minRowCount();
       maxRootBytes = request.limitsRoots() ? request.maxBytes() : Long.MAX_VALUE;
     }
 
@@ -183,15 +189,28 @@ public final class DeleteLogHandler {
         sums = new PageSums(encoded.deleteId());
       }
       sums.addPage(encoded.decodePage(version));
-      remainingBytes -= BYTES_PER_SUMMARY;
+      if (minRowCount == 0) {
+        remainingBytes -= BYTES_PER_SUMMARY;
+      } else if (++pageCount >= MAX_FILTERED_PAGE_COUNT) {
+        remainingBytes = 0;
+      }
       return true;
     }
 
     void finishDelete() {
       if (sums != null) {
-        sums.computeSummary().ifPresent(this::addSummary);
+        sums.computeSummary()
+            .ifPresent(minRowCount == 0 ? this::addSummary : this::addFilteredSummary);
       }
       sums = null;
+    }
+
+    /** The last summary tells the reader where to continue. */
+    private void addFilteredSummary(DeleteSummary summary) {
+      if (summary.rowCount() >= minRowCount || remainingBytes <= 0) {
+        remainingBytes -= BYTES_PER_SUMMARY;
+        deletes.add(summary.withRoots(summary.roleId(), List.of()));
+      }
     }
 
     private void addSummary(DeleteSummary summary) {
