@@ -8,4 +8,4 @@
 
 **Cost.** Each batch updates one more row, and a connection receives the unconfirmed changes again. The source gets one `COMMENT ON PUBLICATION` for each snapshot of the copy.
 
-**Test.** `ImportTest.comparesAllRowsOnlyIfARevertedSourceHasAnotherHistory`. It restores files and replaces `pg_postmaster_start_time()`; no virtual machine was reverted.
+**Tests.** `ImportTest.comparesAllRowsOnlyIfARevertedSourceHasAnotherHistory` and `refusesASourceThatWasRevertedToBeforeACopiedSnapshot`. They restore files and replace `pg_postmaster_start_time()`; no virtual machine was reverted.

@@ -80,6 +80,12 @@ class ImportTest {
       DELETE FROM "Audit Log".events WHERE ctid = (SELECT min(ctid) FROM "Audit Log".events WHERE kind = 'same');
       INSERT INTO samples DEFAULT VALUES""";
 
+  /** Gives each server the same start time, as a snapshot of its memory does. */
+  private static final String CONSTANT_START_TIME =
+      """
+      CREATE OR REPLACE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz
+        LANGUAGE sql AS $$SELECT timestamptz '2026-01-01'$$""";
+
   @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
   @TempDir static Path directory;
   private static TestCluster cluster;
@@ -636,17 +642,11 @@ class ImportTest {
     assertSuccess(runImportCommand(0, "abort"));
   }
 
-  /** The replaced function gives each server the same start time, as a memory snapshot does. */
   @ParameterizedTest
   @ValueSource(strings = {"discarded", "added", "none"})
   void comparesAllRowsOnlyIfARevertedSourceHasAnotherHistory(String differingWrite)
       throws Exception {
-    execute(
-        source,
-        """
-        CREATE TABLE items (id int PRIMARY KEY);
-        CREATE OR REPLACE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz
-          LANGUAGE sql AS $$SELECT timestamptz '2026-01-01'$$""");
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY); " + CONSTANT_START_TIME);
     assertSuccess(startImport());
     execute(source, "INSERT INTO items VALUES (1)");
     source.close();
@@ -689,6 +689,36 @@ class ImportTest {
       assertFailure(runImportCommand(0, "finish"), "public.items: ");
       assertSuccess(runImportCommand(0, "abort"));
     }
+  }
+
+  /** A key of 9,000 bytes fails its table's copy, so the stream has not started at the revert. */
+  @Test
+  void refusesASourceThatWasRevertedToBeforeACopiedSnapshot() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE items (name text PRIMARY KEY); INSERT INTO items VALUES ('kept'), (repeat('x', 9000));
+        CREATE TABLE notes (name text PRIMARY KEY); INSERT INTO notes VALUES (repeat('x', 9000));"""
+            + CONSTANT_START_TIME);
+    assertFailure(startImport(), "cannot copy");
+    source.close();
+    POSTGRES.saveFiles();
+    POSTGRES.startServer();
+    try (Connection connection = connectToSource()) {
+      execute(connection, "DELETE FROM items");
+      execute(connection, "VACUUM items");
+      execute(connection, "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))");
+    }
+    assertFailure(startImport(), "cannot copy public.notes");
+    POSTGRES.restoreFiles();
+    POSTGRES.startServer();
+    source = connectToSource();
+    execute(source, "DELETE FROM items WHERE name <> 'kept'; DELETE FROM notes");
+    execute(source, "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 2000000))");
+    assertSuccess(startImport());
+
+    assertFailure(runImportCommand(0, "finish"), "public.items: ");
+    assertSuccess(runImportCommand(0, "abort"));
   }
 
   @Test
