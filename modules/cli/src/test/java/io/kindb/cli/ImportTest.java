@@ -700,7 +700,7 @@ class ImportTest {
         CREATE TABLE items (name text PRIMARY KEY); INSERT INTO items VALUES ('kept'), (repeat('x', 9000));
         CREATE TABLE notes (name text PRIMARY KEY); INSERT INTO notes VALUES (repeat('x', 9000));"""
             + CONSTANT_START_TIME);
-    assertFailure(startImport(), "cannot copy");
+    assertFailure(startImport(), "index row size");
     source.close();
     POSTGRES.saveFiles();
     POSTGRES.startServer();
@@ -709,7 +709,7 @@ class ImportTest {
       execute(connection, "VACUUM items");
       execute(connection, "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))");
     }
-    assertFailure(startImport(), "cannot copy public.notes");
+    assertFailure(startImport(), "COPY notes");
     POSTGRES.restoreFiles();
     POSTGRES.startServer();
     source = connectToSource();
