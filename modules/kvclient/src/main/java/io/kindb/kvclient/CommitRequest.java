@@ -10,6 +10,8 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EncodedList;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.codec.RecordCodec;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -35,7 +37,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitRequest {
   /** The part of a transaction that one partition votes on. */
-  record Participant(int partitionId, List<Condition> conditions, List<Write> writes) {}
+  record Participant(int partitionId, List<Condition> conditions, List<Write> writes) {
+    /** Returns whether its leader may take most of a second to vote. */
+    boolean isHuge() {
+      return conditions.size() + writes.size() >= MIN_HUGE_ITEM_COUNT;
+    }
+  }
+
+  private static final int MIN_HUGE_ITEM_COUNT = 65_536;
 
   private static final int MIN_ENCODED_WRITE_COUNT = 512;
   private static final Codec<Condition> CONDITION_CODEC = RecordCodec.create(Condition.class);
@@ -197,8 +206,22 @@ public final class CommitRequest {
   void sortWrites(Participant participant, int index) {
     if (index == sortedCount) {
       sortedCount++;
-      participant.writes().sort(Write.KEY_ORDER);
+      if (!participant.isHuge()) {
+        participant.writes().sort(Write.KEY_ORDER);
+      }
     }
+  }
+
+  /** Yields the huge participants, whose writes the first call sorts on a worker thread. */
+  Promise<List<Participant>> sortHugeParticipants(EventLoop loop) {
+    List<Participant> huge = participants.values().stream().filter(Participant::isHuge).toList();
+    return huge.isEmpty() || sortedCount > 0
+        ? Promise.of(huge)
+        : loop.executeBlocking(
+            () -> {
+              huge.forEach(participant -> participant.writes().sort(Write.KEY_ORDER));
+              return huge;
+            });
   }
 
   long getLockToken(int partitionId) {

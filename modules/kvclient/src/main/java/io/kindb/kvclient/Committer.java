@@ -14,7 +14,9 @@ import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,8 +125,28 @@ public final class Committer {
       if (participantIds.length > 1) {
         unresolvedTimestamps.add(id.timestamp());
       }
-      ParticipantWindow.sendRequests(
-          loop, request, participant -> sendPrepare(participant, age, resolved));
+      if (!request.isLarge()) {
+        ParticipantWindow.sendRequests(
+            loop, request, participant -> sendPrepare(participant, age, resolved));
+        return;
+      }
+      // A small participant would start its recovery, and so abort the attempt, before these vote.
+      request
+          .sortHugeParticipants(loop)
+          .then(
+              huge ->
+                  Parallel.forEach(
+                      huge,
+                      participant -> sendPrepare(participant, age, resolved).map(_ -> Unit.VALUE)))
+          .onComplete(
+              (_, _) ->
+                  ParticipantWindow.sendRequests(
+                      loop,
+                      request,
+                      participant ->
+                          participant.isHuge()
+                              ? Promise.done()
+                              : sendPrepare(participant, age, resolved)));
     }
 
     private Promise<?> sendPrepare(

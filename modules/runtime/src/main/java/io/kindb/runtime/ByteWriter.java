@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,17 @@ public final class ByteWriter {
     reserve(length);
     System.arraycopy(bytes, offset, buffer, size, length);
     size += length;
+  }
+
+  /**
+   * Writes the size of {@code list}, and returns the elements that the caller still has to write.
+   * Those of an {@link EncodedList} are copied without being decoded.
+   */
+  public Iterator<?> beginList(List<?> list) {
+    writeVarInt(list.size());
+    return list instanceof EncodedList<?> encoded && encoded.tryCopyElements(this)
+        ? Collections.emptyIterator()
+        : list.iterator();
   }
 
   /** Writes the length of {@code bytes}, then their content. */

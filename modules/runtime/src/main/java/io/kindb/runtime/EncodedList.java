@@ -39,6 +39,15 @@ public final class EncodedList<T> extends AbstractList<T> implements RandomAcces
     return content.getSize();
   }
 
+  /** Appends the elements as the codec would write them, if they have the writer's format. */
+  boolean tryCopyElements(ByteWriter writer) {
+    boolean hasSameFormat = writer.getFormatVersion() == content.getFormatVersion();
+    if (hasSameFormat) {
+      writer.writeRaw(content.getBuffer(), 0, content.getSize());
+    }
+    return hasSameFormat;
+  }
+
   @Override
   public T get(int index) {
     int offset = offsets[Objects.checkIndex(index, size)];

@@ -8,9 +8,12 @@ import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.DeleteLog;
+import io.kindb.partition.state.Effect;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +98,27 @@ public final class DeletePageBuilder {
       pages.add(DeleteLog.EncodedPage.encodePage(version, deleteId, page));
     }
     return pages;
+  }
+
+  /**
+   * Stores the pages, which are void without {@link #createCommitPage}. Completes when they are
+   * applied.
+   */
+  public Promise<Unit> stagePages(
+      Leadership leadership, TransactionId deleteId, int roleId, long commitPageId) {
+    for (DeleteLog.EncodedPage page : encodePages(leadership, deleteId, roleId, commitPageId)) {
+      leadership.propose(new Effect.StageDeletePage(page), () -> {});
+    }
+    return leadership.awaitProposals();
+  }
+
+  /** Returns the empty page that validates those which were staged with {@code commitPageId}. */
+  public static DeleteLog.EncodedPage createCommitPage(
+      Leadership leadership, TransactionId deleteId, long commitPageId) {
+    return DeleteLog.EncodedPage.encodePage(
+        leadership.context.runtime().getClusterVersion(),
+        deleteId,
+        new DeletePage(commitPageId, 0, 0, List.of(), List.of(), List.of(), List.of(), 0));
   }
 
   /** Returns {@link DeletePage#wallClockMicros}. */

@@ -128,7 +128,9 @@ public final class Leadership {
       movedKeys.forgetWrites(writes.bucket(), writes.moveTimestamp());
       exclusiveWrites.forgetWrites(writes.bucket(), writes.timestamp());
     }
-    rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
+    rowLocks =
+        new RowLockTable(
+            () -> context.loop().getRandom().nextLong() | 1, loop::executeNextIteration);
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
   }
 

@@ -11,6 +11,7 @@ import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.protocol.RowMove;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
@@ -48,6 +49,9 @@ public final class PendingMutation {
 
   /** The transaction's age, while the mutation may have a share of the {@code CommitMemory}. */
   public @Nullable TransactionId commitShareAge;
+
+  /** Whether the delete log gets the roots and the listed descendants before the mutation. */
+  public boolean hasStagedRows;
 
   /** The child ranges that all its evaluations have read. */
   public int rangeReadCount;
@@ -307,8 +311,12 @@ public final class PendingMutation {
 
   /** Gives the evaluated mutation the changes that {@code pages} has collected. */
   public void addDeletePages(DeletePageBuilder pages, TransactionId deleteId, int roleId) {
+    addDeletePages(pages.encodePages(leadership, deleteId, roleId, /* commitPageId= */ 0));
+  }
+
+  public void addDeletePages(List<DeleteLog.EncodedPage> pages) {
     var allPages = new ArrayList<>(mutation.deletePages());
-    allPages.addAll(pages.encodePages(leadership, deleteId, roleId, /* commitPageId= */ 0));
+    allPages.addAll(pages);
     mutation = mutation.withDeletePages(allPages);
   }
 
@@ -388,48 +396,39 @@ public final class PendingMutation {
 
   /** Records the before-images, in the task that proposes the commit. */
   public void recordCommit(long commitTimestamp) {
-    int replacedCount = 0;
-    long replacedBytes = 0;
-    boolean insertsRows = false;
+    int keyCount = rowsByKey.size();
+    long byteCount = rowBytes;
     for (Write write : mutation.writes()) {
-      byte[] previousValue = findReplacedValue(write);
-      if (previousValue != null) {
-        replacedCount++;
-        replacedBytes += write.key().length + previousValue.length;
-      } else {
-        insertsRows |= !(write instanceof Write.PutEntry || write instanceof Write.RemoveEntry);
+      if (write instanceof Write.RemoveEntry(byte[] key)) {
+        keyCount++;
+        byteCount += key.length;
       }
     }
     if (lacksBeforeImages) {
       leadership.history.markUnreadableBefore(commitTimestamp);
-    } else if (leadership.history.admitCommit(commitTimestamp, replacedCount, replacedBytes)) {
+    } else if (leadership.history.admitCommit(commitTimestamp, keyCount, byteCount)) {
       recordBeforeImages(commitTimestamp);
-    }
-    if (insertsRows) {
-      leadership.history.recordInserts(commitTimestamp, voteTimestamp);
     }
   }
 
   private void recordBeforeImages(long commitTimestamp) {
+    boolean insertsRows = false;
     for (Write write : mutation.writes()) {
-      byte[] previousValue = findReplacedValue(write);
       if (write instanceof Write.RemoveEntry) {
         leadership.recordEntryRemoval(write.key(), commitTimestamp);
-      } else if (previousValue != null) {
-        leadership.history.recordRowChange(
-            write.key(), previousValue, commitTimestamp, voteTimestamp);
+      } else if (!(write instanceof Write.PutEntry)) {
+        byte[] previousValue = rowsByKey.isEmpty() ? null : rowsByKey.get(write.key());
+        if (previousValue != null) {
+          leadership.history.recordRowChange(
+              write.key(), previousValue, commitTimestamp, voteTimestamp);
+        } else {
+          insertsRows = true;
+        }
       }
     }
-  }
-
-  /** Returns null if {@code write} needs no before-image. */
-  private byte @Nullable [] findReplacedValue(Write write) {
-    if (write instanceof Write.RemoveEntry) {
-      return leadership.isLocal(write.key()) ? NO_PAYLOAD : null;
+    if (insertsRows) {
+      leadership.history.recordInserts(commitTimestamp, voteTimestamp);
     }
-    return write instanceof Write.PutEntry || rowsByKey.isEmpty()
-        ? null
-        : rowsByKey.get(write.key());
   }
 
   public void release() {

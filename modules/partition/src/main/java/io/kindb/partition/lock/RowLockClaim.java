@@ -51,6 +51,8 @@ public final class RowLockClaim {
   }
 
   boolean isBlockedBy(RowLockClaim other) {
-    return !holder.equals(other.holder) && request.mode().isBlockedBy(other.request.mode());
+    return other.phase != Phase.REMOVED
+        && !holder.equals(other.holder)
+        && request.mode().isBlockedBy(other.request.mode());
   }
 }

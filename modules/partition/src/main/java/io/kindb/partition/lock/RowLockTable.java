@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,18 +28,26 @@ import org.jspecify.annotations.Nullable;
 public final class RowLockTable {
   static final int MAX_OVERTAKEN_COUNT = 64;
 
-  /** The claims on one key. */
+  /** The released claims that leave their queues in one turn. */
+  private static final int SWEEP_CLAIM_COUNT = 4_096;
+
+  /** The claims on one key. {@code granted} may have released ones, which block nothing. */
   private static final class Queue {
     final List<RowLockClaim> granted = new ArrayList<>(1);
     final List<RowLockClaim> waiting = new ArrayList<>(0);
   }
 
   private final LongSupplier tokenGenerator;
+  private final Executor executor;
   private final Map<TransactionId, RowLockHolder> holdersByOwner = new LinkedHashMap<>();
   private final Map<byte[], Queue> queuesByKey = KeyMap.createMap();
 
-  /** {@code tokenGenerator} returns random numbers other than 0. */
-  public RowLockTable(LongSupplier tokenGenerator) {
+  /**
+   * {@code tokenGenerator} returns random numbers other than 0. {@code executor} runs a task in a
+   * later turn of the event loop.
+   */
+  public RowLockTable(LongSupplier tokenGenerator, Executor executor) {
+    this.executor = executor;
     this.tokenGenerator = tokenGenerator;
   }
 
@@ -81,7 +90,9 @@ public final class RowLockTable {
     Queue queue = queuesByKey.isEmpty() ? null : queuesByKey.get(key);
     if (queue != null) {
       for (RowLockClaim claim : queue.granted) {
-        if (mode.isBlockedBy(claim.request.mode()) && filter.test(claim.holder)) {
+        if (claim.isGranted()
+            && mode.isBlockedBy(claim.request.mode())
+            && filter.test(claim.holder)) {
           return true;
         }
       }
@@ -151,19 +162,20 @@ public final class RowLockTable {
   /** Releases the holder's claims whose numbers are in {@code [startNumber, endNumber)}. */
   public void releaseRange(RowLockHolder holder, long startNumber, long endNumber) {
     holder.minNumber = Math.max(holder.minNumber, endNumber);
-    releaseClaims(List.copyOf(holder.claimsByNumber.subMap(startNumber, endNumber).values()));
+    releaseClaims(holder.claimsByNumber.subMap(startNumber, endNumber));
   }
 
   public void releaseClaim(RowLockClaim claim) {
     if (claim.phase != RowLockClaim.Phase.REMOVED) {
-      releaseClaims(List.of(claim));
+      long number = claim.request.number();
+      releaseClaims(claim.holder.claimsByNumber.subMap(number, true, number, true));
     }
   }
 
   /** Releases all claims of {@code holder}, and invalidates its token. */
   public void removeHolder(RowLockHolder holder) {
     if (holdersByOwner.remove(holder.getOwner(), holder)) {
-      releaseClaims(List.copyOf(holder.claimsByNumber.values()));
+      releaseClaims(holder.claimsByNumber);
     }
   }
 
@@ -174,15 +186,29 @@ public final class RowLockTable {
   }
 
   /** All claims go before any waiter is granted, since a transaction may have several on a key. */
-  private void releaseClaims(List<RowLockClaim> claims) {
+  private void releaseClaims(Map<Long, RowLockClaim> claimsByNumber) {
+    List<RowLockClaim> claims = List.copyOf(claimsByNumber.values());
+    claimsByNumber.clear();
     for (RowLockClaim claim : claims) {
-      Queue queue = requireNonNull(queuesByKey.get(claim.request.key()));
-      (claim.isGranted() ? queue.granted : queue.waiting).remove(claim);
-      claim.holder.claimsByNumber.remove(claim.request.number());
+      if (claim.isWaiting()) {
+        requireNonNull(queuesByKey.get(claim.request.key())).waiting.remove(claim);
+      }
       endWait(claim, RowLockClaim.Phase.REMOVED);
     }
-    for (RowLockClaim claim : claims) {
+    sweepClaims(claims, 0);
+  }
+
+  /** Removes the released {@code claims} from their queues, and grants the waiters. */
+  private void sweepClaims(List<RowLockClaim> claims, int startIndex) {
+    int endIndex = Math.min(claims.size(), startIndex + SWEEP_CLAIM_COUNT);
+    if (endIndex < claims.size()) {
+      executor.execute(() -> sweepClaims(claims, endIndex));
+    }
+    for (RowLockClaim claim : claims.subList(startIndex, endIndex)) {
       Queue queue = queuesByKey.get(claim.request.key());
+      if (queue != null) {
+        queue.granted.remove(claim);
+      }
       if (queue != null && !queue.waiting.isEmpty()) {
         grantWaiters(queue);
       } else if (queue != null && queue.granted.isEmpty()) {
@@ -210,7 +236,7 @@ public final class RowLockTable {
     var blockers = new ArrayList<RowLockHolder>(0);
     boolean holdsKey = false;
     for (RowLockClaim other : queue.granted) {
-      holdsKey |= other.holder.equals(claim.holder);
+      holdsKey |= other.isGranted() && other.holder.equals(claim.holder);
       if (claim.isBlockedBy(other)) {
         blockers.add(other.holder);
       }

@@ -39,6 +39,9 @@ public final class VersionHistory implements ChangeSource {
 
   static final byte[] ENTRY_VALUE = {};
 
+  /** Recording more changes would occupy the event loop for too long. */
+  private static final int MAX_COMMIT_KEY_COUNT = 131_072;
+
   private static final int PRESSURE_NOTICE_BYTES = 16 << 10;
 
   private final HistoryBudget budget;
@@ -175,7 +178,7 @@ public final class VersionHistory implements ChangeSource {
    */
   public boolean admitCommit(long commitTimestamp, int keyCount, long valueBytes) {
     long byteCount = (long) keyCount * HistoryBudget.OVERHEAD_BYTES + valueBytes;
-    if (budget.exceedsCommitLimit(byteCount)) {
+    if (keyCount > MAX_COMMIT_KEY_COUNT || budget.exceedsCommitLimit(byteCount)) {
       markUnreadableBefore(commitTimestamp);
       return false;
     }

@@ -27,7 +27,7 @@ public final class KeyMap {
 
   private KeyMap() {}
 
-  /** Like {@link #createLookupMap}, for keys without values. */
+  /** Like {@link #createLookupMap()}, for keys without values. */
   public static Set<byte[]> createLookupSet() {
     return new ObjectOpenCustomHashSet<>(4, STRATEGY);
   }
@@ -36,7 +36,12 @@ public final class KeyMap {
    * Returns an empty map that compares keys by content, for lookups only: its order is arbitrary.
    */
   public static <V> Map<byte[], V> createLookupMap() {
-    return new Object2ObjectOpenCustomHashMap<>(4, STRATEGY);
+    return createLookupMap(4);
+  }
+
+  /** As {@link #createLookupMap()}, with room for {@code expectedSize} keys. */
+  public static <V> Map<byte[], V> createLookupMap(int expectedSize) {
+    return new Object2ObjectOpenCustomHashMap<>(expectedSize, STRATEGY);
   }
 
   /** Returns an empty map that compares keys by content and iterates in insertion order. */

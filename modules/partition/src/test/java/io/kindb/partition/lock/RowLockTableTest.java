@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.TransactionId;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,8 @@ class RowLockTableTest {
   private static final byte[] KEY = {1};
 
   private long lastNumber;
-  private final RowLockTable table = new RowLockTable(() -> ++lastNumber);
+  private final ArrayDeque<Runnable> laterTasks = new ArrayDeque<>();
+  private final RowLockTable table = new RowLockTable(() -> ++lastNumber, laterTasks::add);
 
   @Test
   void sharersAreGrantedTogetherAndBeforeALaterWriter() {
@@ -51,6 +53,27 @@ class RowLockTableTest {
     assertThat(acquire(3, RowLockMode.KEY_SHARE).isWaiting()).isTrue();
     assertThat(acquire(1, RowLockMode.UPDATE).isGranted()).isTrue();
     assertThat(table.blocksUrgentClaim(getHolder(1))).isTrue();
+  }
+
+  @Test
+  void manyReleasedLocksBlockNothingBeforeTheyAreSwept() {
+    for (int index = 0; index < 10_000; index++) {
+      byte[] otherKey = {2, (byte) (index >> 8), (byte) index};
+      var request = new LockRequest(++lastNumber, otherKey, RowLockMode.UPDATE);
+      table.acquire(getHolder(1), request, /* waits= */ false, /* urgent= */ false);
+    }
+    acquire(1, RowLockMode.SHARE);
+    RowLockClaim waiter = acquire(2, RowLockMode.DELETE);
+
+    table.removeHolder(getHolder(1));
+
+    assertThat(table.isBlocked(KEY, RowLockMode.DELETE, null)).isFalse();
+    while (!laterTasks.isEmpty()) {
+      laterTasks.remove().run();
+    }
+    assertThat(waiter.isGranted()).isTrue();
+    table.removeHolder(getHolder(2));
+    assertThat(table.isEmpty()).isTrue();
   }
 
   @Test

@@ -119,11 +119,9 @@ sealed interface Layout {
     @Override
     public void emitWrite(CodecMethod method) {
       CodeBuilder code = method.code();
-      code.checkcast(CD_List).dup();
-      method.emitCall(List.class, "size", int.class);
-      method.emitBufferBelowValue(TypeKind.INT);
-      method.emitCall(ByteWriter.class, "writeVarInt", void.class, int.class);
-      method.emitCall(List.class, "iterator", Iterator.class);
+      code.checkcast(CD_List);
+      method.emitBufferBelowValue(TypeKind.REFERENCE);
+      method.emitCall(ByteWriter.class, "beginList", Iterator.class, List.class);
       int iterator = method.emitStore(TypeKind.REFERENCE);
       Label end = code.newLabel();
       Label next = code.newBoundLabel();

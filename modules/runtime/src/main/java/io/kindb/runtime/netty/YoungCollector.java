@@ -1,6 +1,7 @@
 package io.kindb.runtime.netty;
 
 import com.sun.management.GarbageCollectorMXBean;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -14,6 +15,9 @@ import java.util.concurrent.Semaphore;
 final class YoungCollector implements AutoCloseable {
   /** Less than half of G1's smallest region, so that an array is allocated in eden. */
   private static final int FILLER_BYTES = 256 << 10;
+
+  private static final int TOUCHED_HEAP_DIVISOR = 12;
+  private static final long MAX_TOUCHED_BYTES = 256 << 20;
 
   private final List<GarbageCollectorMXBean> collectors;
   private final Semaphore requests = new Semaphore(0);
@@ -43,6 +47,7 @@ final class YoungCollector implements AutoCloseable {
       while (true) {
         requests.acquire();
         long startCount = countCollections();
+        touchFreeRegions();
         while (countCollections() == startCount && !Thread.currentThread().isInterrupted()) {
           filler = new byte[FILLER_BYTES];
         }
@@ -50,6 +55,22 @@ final class YoungCollector implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * The first write to a page can take milliseconds for each megabyte in a virtual machine. This
+   * pays that here for the regions that the pause and the transaction's large arrays will use next.
+   */
+  private void touchFreeRegions() {
+    long maxHeapBytes = Runtime.getRuntime().maxMemory();
+    // An array of a 512th of the heap is humongous, so it gets old regions of its own.
+    int arrayBytes = (int) Math.clamp(maxHeapBytes / 512, 1 << 20, 32 << 20);
+    var arrays = new ArrayList<byte[]>();
+    long touchedBytes = Math.min(MAX_TOUCHED_BYTES, maxHeapBytes / TOUCHED_HEAP_DIVISOR);
+    while ((long) arrays.size() * arrayBytes < touchedBytes) {
+      filler = new byte[arrayBytes];
+      arrays.add(filler);
     }
   }
 

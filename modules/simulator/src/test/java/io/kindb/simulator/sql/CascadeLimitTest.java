@@ -2,10 +2,8 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,28 +21,30 @@ class CascadeLimitTest extends TwoSessionTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"workspace_id, id", "id"})
   void youngSnapshotOutlastsALargeCascade(String primaryKey) {
-    createItems(primaryKey, 12_000);
+    createItems(client, primaryKey, 12_000);
     other.executeQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM workspaces");
     client.executeQuery("DELETE FROM workspaces WHERE id = 1");
     simulation.runFor(1_000);
 
-    assertThatCode(
-            () ->
-                assertThat(other.executeQuery("SELECT count(*) FROM items WHERE workspace_id = 1"))
-                    .containsExactly(List.of("12000")))
-        .doesNotThrowAnyException();
+    assertThat(other.executeQuery("SELECT count(*) FROM items WHERE workspace_id = 1"))
+        .containsExactly(List.of("12000"));
   }
 
   @Test
-  @ExpectedFailure("the cascade is expanded into the transaction, whose size is limited")
   void largeCascadeSucceedsUnderRepeatableRead() {
-    createItems("id", 150_000);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      cluster.killNode(nodeIndex);
+      cluster.getMachine(nodeIndex).setMemoryBudgetBytes(1L << 30);
+      cluster.startNode(nodeIndex);
+    }
+    cluster.waitUntilReady();
+    simulation.runFor(10_000);
+    var session = new RecordingClient(simulation, cluster.getSessionFactory(0));
+    createItems(session, "id", 306_000);
 
-    assertThatCode(
-            () ->
-                client.executeQuery(
-                    "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM workspaces; COMMIT"))
-        .doesNotThrowAnyException();
+    session.executeQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM workspaces; COMMIT");
+
+    assertThat(session.queryValue("SELECT count(*) FROM items")).isEqualTo("0");
   }
 
   @Test
@@ -62,14 +62,14 @@ class CascadeLimitTest extends TwoSessionTestBase {
     assertFails(SqlState.CHECK_VIOLATION, () -> client.executeQuery("DELETE FROM workspaces"));
   }
 
-  private void createItems(String primaryKey, int rowCount) {
-    client.executeQuery(
+  private static void createItems(RecordingClient session, String primaryKey, int rowCount) {
+    session.executeQuery(
         """
         CREATE TABLE items (
           workspace_id int NOT NULL REFERENCES workspaces ON DELETE CASCADE, id int, PRIMARY KEY (%s))"""
             .formatted(primaryKey));
     for (int offset = 0; offset < rowCount; offset += 6_000) {
-      client.executeQuery(
+      session.executeQuery(
           "INSERT INTO items SELECT 1, %d + generate_series(1, 6000)".formatted(offset));
     }
   }

@@ -65,7 +65,7 @@ class CommitMemoryTest extends TwoClientTestBase {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 200, DELETE FROM files",
+    "false, 300, DELETE FROM files",
     "true, 120, DELETE FROM files",
     "true, 200, UPDATE files SET body = NULL"
   })

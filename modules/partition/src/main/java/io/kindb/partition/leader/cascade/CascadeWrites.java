@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the writes of the deletes and steps of one mutation, so that a key is written once
- * however many edges lead to it. It is used, and finished, within one task of the event loop.
+ * however many edges lead to it. With local steps it is used, and finished, within one task of the
+ * event loop.
  */
 public final class CascadeWrites {
   /** A mutation takes no further step once its keys have this size. */
@@ -117,7 +118,7 @@ public final class CascadeWrites {
   /** Replaces a SET NULL of the same row. */
   void removeRow(TableSchema table, Row row, boolean isRoot) {
     byte[] rowKey = row.key();
-    if (deletePages != null) {
+    if (deletePages != null && !(isRoot && pending.hasStagedRows)) {
       deletePages.addDeletedRow(rowKey, requireNonNull(readRow(rowKey)));
       if (isRoot) {
         deletePages.addRoot(table, row);

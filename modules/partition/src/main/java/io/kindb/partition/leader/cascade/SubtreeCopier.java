@@ -5,7 +5,6 @@ import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.DeleteLog;
-import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
@@ -70,10 +69,7 @@ final class SubtreeCopier {
   }
 
   DeleteLog.EncodedPage createCommitPage() {
-    return DeleteLog.EncodedPage.encodePage(
-        leadership.context.runtime().getClusterVersion(),
-        deleteId,
-        new DeletePage(commitPageId, 0, 0, List.of(), List.of(), List.of(), List.of(), 0));
+    return DeletePageBuilder.createCommitPage(leadership, deleteId, commitPageId);
   }
 
   private Promise<Unit> copyRange(byte[] prefix) {
@@ -127,10 +123,6 @@ final class SubtreeCopier {
   private Promise<Unit> stagePages(List<DeletePage.DeletedRow> rows) {
     var builder = new DeletePageBuilder();
     rows.forEach(row -> builder.addDeletedRow(row.key(), row.storedValue()));
-    for (DeleteLog.EncodedPage page :
-        builder.encodePages(leadership, deleteId, /* roleId= */ 0, commitPageId)) {
-      leadership.propose(new Effect.StageDeletePage(page), () -> {});
-    }
-    return leadership.awaitProposals();
+    return builder.stagePages(leadership, deleteId, /* roleId= */ 0, commitPageId);
   }
 }

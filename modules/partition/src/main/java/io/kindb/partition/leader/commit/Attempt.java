@@ -35,6 +35,9 @@ final class Attempt {
   Phase phase = Phase.WAITING;
   SmallDeleteCheck.Result cascadeSize = SmallDeleteCheck.Result.ADMITTED;
 
+  /** Null unless the attempt has its locks, and its evaluation takes several turns. */
+  @Nullable EvaluationProgress progress;
+
   /** The transaction whose row locks end if the attempt commits. */
   @Nullable TransactionId rowLockOwner;
 
@@ -55,5 +58,13 @@ final class Attempt {
     this.pending = pending;
     this.participantIds = participantIds;
     this.gatewayNodeId = gatewayNodeId;
+  }
+
+  /**
+   * Returns whether the evaluation takes several turns, or computes entries on a worker thread. The
+   * attempt then has its locks, and ends by itself.
+   */
+  boolean isSlow() {
+    return progress != null || pending.hasLoadedEntries();
   }
 }

@@ -7,7 +7,6 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.Write;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +46,14 @@ final class CommitMemory {
    * evaluation ends. A prepare of several partitions never waits, since it holds memory on other
    * nodes.
    */
-  @Nullable Evaluation reserveMemory(PartitionRequest.Prepare request, PendingMutation pending) {
+  @Nullable Evaluation reserveMemory(
+      PartitionRequest.Prepare request, boolean deletesTree, PendingMutation pending) {
     int participantCount = ParticipantLists.getParticipantCount(request.participantIds());
     boolean commitsAlone = participantCount == 1;
     // The node also follows other partitions of the transaction.
     long heapBytes = pending.computeHeapBytes() + (commitsAlone ? 0 : pending.getWrittenBytes());
+    // Without copies in the entry, nothing else would cover what the heap wastes around wide rows.
+    heapBytes += pending.hasStagedRows ? pending.getRowBytes() : 0;
     if (heapBytes * participantCount < MIN_COUNTED_BYTES) {
       return commitsAlone && !pending.tryReserveMemory() ? new Evaluation.NeedsMemory() : null;
     }
@@ -60,9 +62,6 @@ final class CommitMemory {
       // One row cannot be divided, and a step or the delete of a parent must not fail (I9).
       heapBytes = Math.min(heapBytes, limitBytes / 4 * 3);
     }
-    boolean deletesTree =
-        request.deleteIntent() != null
-            && request.writes().stream().anyMatch(Write.DeleteTreeRow.class::isInstance);
     long maxTransactionBytes = deletesTree ? limitBytes / TREE_LIMIT_DIVISOR : limitBytes;
     AbortReason sizeRefusal = deletesTree ? AbortReason.OVERLOADED : AbortReason.DELETE_TOO_LARGE;
     if (heapBytes > maxTransactionBytes || pending.getWrittenBytes() > MAX_ENTRY_BYTES) {

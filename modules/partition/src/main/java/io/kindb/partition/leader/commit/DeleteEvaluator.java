@@ -38,6 +38,40 @@ record DeleteEvaluator(
     SmallDeleteCheck.Result cascadeSize,
     Schema schema,
     PendingMutation pending) {
+  /**
+   * Deletes that take several turns. As in a prepared transaction, they run no local steps, and the
+   * locks of their rows keep the child ranges empty that they have found so.
+   */
+  final class SlicedDeletes {
+    private final CascadeWrites writes = new CascadeWrites(leadership, pending);
+    private final RowDeleter deleter;
+    private int deletedCount;
+
+    SlicedDeletes() {
+      boolean addsEntries = selectRangeAccess() == RowDeleter.RangeAccess.NONE;
+      deleter =
+          createDeleter(
+              addsEntries ? RowDeleter.RangeAccess.NONE : RowDeleter.RangeAccess.READ, writes);
+    }
+
+    /** Returns null once all rows are deleted, and otherwise how this turn ends. */
+    @Nullable Evaluation deleteNextRows(EvaluationProgress progress) {
+      int startIndex = deletedCount;
+      deletedCount = progress.takeItems(startIndex, progress.deletedKeys.size());
+      if (startIndex == progress.deletedKeys.size()) {
+        return null;
+      }
+      Evaluation refusal =
+          deleteRows(progress.deletedKeys.subList(startIndex, deletedCount), deleter, writes);
+      return refusal != null ? refusal : Evaluation.awaitNextTurn(leadership.context.loop());
+    }
+
+    /** Must follow the other writes of the mutation. */
+    Evaluation finish() {
+      return finishDeletes(writes);
+    }
+  }
+
   Evaluation addDeletes(List<byte[]> deletedKeys) {
     RowDeleter.RangeAccess rangeAccess = selectRangeAccess();
     var writes = new CascadeWrites(leadership, pending);
@@ -58,11 +92,13 @@ record DeleteEvaluator(
   /** Retains the rows and references that the transaction's own writes delete. */
   void retainMarkedRows(DeleteIntent intent) {
     var pages = new DeletePageBuilder();
-    for (byte[] key : intent.rootKeys()) {
-      pages.addRoot(getTable(key), decodeRow(key, getOldValue(key)));
-      pages.addDeletedRow(key, getOldValue(key));
+    if (!pending.hasStagedRows) {
+      for (byte[] key : intent.rootKeys()) {
+        pages.addRoot(getTable(key), decodeRow(key, getOldValue(key)));
+        pages.addDeletedRow(key, getOldValue(key));
+      }
+      intent.descendantKeys().forEach(key -> pages.addDeletedRow(key, getOldValue(key)));
     }
-    intent.descendantKeys().forEach(key -> pages.addDeletedRow(key, getOldValue(key)));
     intent.insertedRoots().forEach(pages::addRoot);
     intent.discardedKeys().forEach(pages::addDiscardedRow);
     intent.references().forEach(pages::addReference);
@@ -92,6 +128,10 @@ record DeleteEvaluator(
   }
 
   private byte[] getOldValue(byte[] key) {
+    return getOldValue(pending, key);
+  }
+
+  static byte[] getOldValue(PendingMutation pending, byte[] key) {
     return requireNonNull(pending.readRow(key), "a deleted row lacks a RowLive condition");
   }
 
@@ -101,9 +141,18 @@ record DeleteEvaluator(
 
   private Evaluation deleteRows(
       List<byte[]> deletedKeys, RowDeleter.RangeAccess rangeAccess, CascadeWrites writes) {
+    Evaluation refusal = deleteRows(deletedKeys, createDeleter(rangeAccess, writes), writes);
+    return refusal != null ? refusal : finishDeletes(writes);
+  }
+
+  private RowDeleter createDeleter(RowDeleter.RangeAccess rangeAccess, CascadeWrites writes) {
     var cascade = CascadeAddress.forCommit(request.id(), request.participantIds());
-    var deleter =
-        new RowDeleter(leadership, cascades, schema.getVersion(), cascade, rangeAccess, writes);
+    return new RowDeleter(leadership, cascades, schema.getVersion(), cascade, rangeAccess, writes);
+  }
+
+  /** Returns null unless the evaluation ends. */
+  private @Nullable Evaluation deleteRows(
+      List<byte[]> deletedKeys, RowDeleter deleter, CascadeWrites writes) {
     for (byte[] key : deletedKeys) {
       deleter.deleteRow(getTable(key), decodeRow(key, getOldValue(key)), RowDeleter.NO_CREATOR, 0);
       AbortReason refusal = reserveDerivedBytes(writes.getDerivedBytes());
@@ -112,6 +161,10 @@ record DeleteEvaluator(
         return pending.hasMisses() ? new Evaluation.NeedsDiskRead() : new Refused(refusal);
       }
     }
+    return null;
+  }
+
+  private Evaluation finishDeletes(CascadeWrites writes) {
     if (pending.hasMisses()) {
       return new Evaluation.NeedsDiskRead();
     }

@@ -2,6 +2,10 @@ package io.kindb.partition.leader.commit;
 
 import io.kindb.partition.leader.PendingMutation;
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Slices;
+import io.kindb.runtime.Unit;
 
 /** The result of one evaluation of a prepare that holds its locks. */
 sealed interface Evaluation {
@@ -20,4 +24,11 @@ sealed interface Evaluation {
 
   /** The evaluation is to be repeated after {@link PendingMutation#awaitMemory}. */
   record NeedsMemory() implements Evaluation {}
+
+  /** The evaluation continues with what it has read, after {@code resumption}. */
+  record Unfinished(Promise<Unit> resumption) implements Evaluation {}
+
+  static Evaluation awaitNextTurn(EventLoop loop) {
+    return new Unfinished(Slices.awaitNextIteration(loop));
+  }
 }

@@ -10,9 +10,6 @@ import io.kindb.partition.leader.cascade.TombstoneTracker;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockHolder;
 import io.kindb.partition.protocol.AbortReason;
-import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.LockMode;
-import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -21,7 +18,6 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
-import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.OutcomeTable;
 import io.kindb.partition.state.PreparedContent;
@@ -57,6 +53,10 @@ public final class Participant {
   private static final long MAX_REPEATED_RECOVERY_DELAY_MILLIS = 20_000;
 
   private static final int MIN_ENCODED_WRITE_COUNT = 16;
+
+  /** The rows that a sliced evaluation reads stay live until its outcome. */
+  private static final int TURNS_PER_COLLECTION = 16;
+
   private static final PartitionResponse.Aborted ALREADY_ABORTED =
       new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
 
@@ -143,16 +143,29 @@ public final class Participant {
       return earlierVote;
     }
     RowLockHolder holder = findRowLockHolder(request);
-    List<RowLock> locks = listCommitLocks(request, holder);
+    var locks = new CommitLocks(request);
     Attempt attempt =
         addAttempt(
             request.id(),
-            new LockOwner(request.age(), locks),
+            new LockOwner(request.age(), locks.locks),
             Mutation.createEmpty(),
             request.participantIds(),
             gatewayNodeId);
     attempt.rowLockOwner = holder == null ? null : request.age();
     attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
+    Promise<Unit> collected = locks.collectLocks(leadership.context.loop(), holder);
+    if (collected.isDone()) {
+      collected.getValue();
+      checkCascadeSize(attempt, request, locks);
+    } else {
+      collected.onValue(
+          _ -> leadership.runGuarded(() -> checkCascadeSize(attempt, request, locks)));
+    }
+    return attempt.vote;
+  }
+
+  private void checkCascadeSize(
+      Attempt attempt, PartitionRequest.Prepare request, CommitLocks locks) {
     if (SmallDeleteCheck.isNeededFor(request)) {
       smallDeleteCheck
           .checkDelete(request)
@@ -164,15 +177,13 @@ public final class Participant {
     } else {
       acquireLocks(attempt, request, locks);
     }
-    return attempt.vote;
   }
 
   private @Nullable RowLockHolder findRowLockHolder(PartitionRequest.Prepare request) {
     return request.lockToken() == 0 ? null : leadership.rowLocks.findHolder(request.age());
   }
 
-  private void acquireLocks(
-      Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
+  private void acquireLocks(Attempt attempt, PartitionRequest.Prepare request, CommitLocks locks) {
     if (attempt.phase != Attempt.Phase.WAITING || !leadership.isActive()) {
       return;
     }
@@ -188,15 +199,16 @@ public final class Participant {
     }
     leadership.locks.enqueue(attempt.owner, blockers);
     if (blockers.isEmpty()) {
-      castVote(attempt, request, locks);
+      castVote(attempt, request, locks.locks);
     } else {
-      castVoteAfter(attempt.owner.awaitGrant(), attempt, request, locks);
+      castVoteAfter(attempt.owner.awaitGrant(), attempt, request, locks.locks);
     }
   }
 
   /** Completes when the outcomes of all attempts that have been evaluated so far are applied. */
   public Promise<Unit> awaitEvaluatedAttempts() {
-    return awaitAttempts(attempt -> attempt.phase != Attempt.Phase.WAITING);
+    return awaitAttempts(
+        attempt -> attempt.phase != Attempt.Phase.WAITING || attempt.progress != null);
   }
 
   /** Completes when every delete that may have been acknowledged has its tombstones. */
@@ -214,12 +226,12 @@ public final class Participant {
   }
 
   /**
-   * An attempt that computes entries has its locks and ends by itself. It keeps its vote, since a
+   * An attempt whose evaluation {@linkplain Attempt#isSlow is slow} keeps its vote, since a
    * repetition would be as slow.
    */
   public Promise<Vote> recoverVote(TransactionId id) {
     Attempt attempt = attemptsById.get(id);
-    return attempt != null && attempt.pending.hasLoadedEntries() ? attempt.vote : forceVote(id);
+    return attempt != null && attempt.isSlow() ? attempt.vote : forceVote(id);
   }
 
   /** Returns the vote, which is no unless the attempt has voted. */
@@ -269,9 +281,7 @@ public final class Participant {
     for (Attempt attempt : List.copyOf(attemptsById.values())) {
       boolean overdue = attempt.deadlineMillis < leadership.getMonotonicMillis();
       boolean orphaned = lostNodeId != Network.NO_NODE && attempt.gatewayNodeId == lostNodeId;
-      if (attempt.phase == Attempt.Phase.WAITING
-          && overdue
-          && !attempt.pending.hasLoadedEntries()) {
+      if (attempt.phase == Attempt.Phase.WAITING && overdue && !attempt.isSlow()) {
         voteNo(attempt, new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, -1));
       } else if (attempt.phase == Attempt.Phase.PREPARED && (overdue || orphaned)) {
         attempt.deadlineMillis = Long.MAX_VALUE;
@@ -305,41 +315,15 @@ public final class Participant {
     return expiry == null ? null : expiry.map(_ -> new PartitionResponse.OutcomeUnknown());
   }
 
-  /**
-   * Returns the locks of the conditions, followed by one for each row lock that they do not cover.
-   * Those are replicated with the vote, so they exclude others under a later leader too (I17).
-   */
-  private static List<RowLock> listCommitLocks(
-      PartitionRequest.Prepare request, @Nullable RowLockHolder holder) {
-    var locks = new ArrayList<RowLock>(request.conditions().size());
-    for (Condition condition : request.conditions()) {
-      // No patch can build on one that may still abort.
-      boolean mayAbort = condition.mode() == LockMode.PATCH && request.participantIds().length > 1;
-      locks.add(new RowLock(condition.key(), mayAbort ? LockMode.UPDATE : condition.mode()));
-    }
-    if (holder != null) {
-      Map<byte[], LockMode> modesByKey = KeyMap.createLookupMap();
-      locks.forEach(lock -> modesByKey.put(lock.key(), lock.mode()));
-      for (LockRequest held : holder.listGrantedLocks()) {
-        LockMode mode = held.mode().getCommitMode();
-        LockMode taken = modesByKey.get(held.key());
-        if (taken == null
-            || (taken != mode && taken != LockMode.EXCLUSIVE && mode != LockMode.KEY_SHARE)) {
-          locks.add(new RowLock(held.key(), mode));
-        }
-      }
-    }
-    return locks;
-  }
-
   /** Finds the commits that the attempt must wait for. Returns a refusal or null. */
   private PartitionResponse.@Nullable Aborted collectBlockers(
-      PartitionRequest.Prepare request, List<RowLock> locks, List<LockOwner> blockers) {
+      PartitionRequest.Prepare request, CommitLocks commitLocks, List<LockOwner> blockers) {
+    List<RowLock> locks = commitLocks.locks;
     int conditionCount = request.conditions().size();
     for (int index = 0; index < conditionCount && !leadership.rowLocks.isEmpty(); index++) {
-      Condition condition = request.conditions().get(index);
-      RowLockMode mode = condition.rowLockMode();
-      if (mode != null && leadership.rowLocks.isBlocked(condition.key(), mode, request.age())) {
+      RowLockMode mode = commitLocks.findUnheldMode(index);
+      if (mode != null
+          && leadership.rowLocks.isBlocked(locks.get(index).key(), mode, request.age())) {
         return new PartitionResponse.Aborted(AbortReason.ROW_LOCKED, index);
       }
     }
@@ -364,7 +348,20 @@ public final class Participant {
     if (attempt.phase != Attempt.Phase.WAITING || !leadership.isActive()) {
       return;
     }
-    switch (evaluatePrepare(attempt, request)) {
+    EvaluationProgress progress =
+        attempt.progress != null ? attempt.progress : new EvaluationProgress(request);
+    Evaluation evaluation = evaluatePrepare(attempt, request, progress);
+    if (!(evaluation instanceof Evaluation.Unfinished)) {
+      progress.restart();
+    }
+    attempt.progress = progress.isSliced || progress.stager != null ? progress : null;
+    switch (evaluation) {
+      case Evaluation.Unfinished(Promise<Unit> resumption) -> {
+        if (progress.isSliced && progress.getTurnCount() % TURNS_PER_COLLECTION == 0) {
+          leadership.context.loop().getMemoryBudget().requestYoungCollection();
+        }
+        castVoteAfter(resumption, attempt, request, locks);
+      }
       case Evaluation.Accepted _ -> voteYes(attempt, request, locks);
       case Evaluation.Refused(AbortReason reason, int conditionIndex) ->
           voteNo(attempt, new PartitionResponse.Aborted(reason, conditionIndex));
@@ -413,9 +410,10 @@ public final class Participant {
    * An evaluation changes only the attempt's mutation, so its exception is a no vote, and the
    * leadership continues.
    */
-  private Evaluation evaluatePrepare(Attempt attempt, PartitionRequest.Prepare request) {
+  private Evaluation evaluatePrepare(
+      Attempt attempt, PartitionRequest.Prepare request, EvaluationProgress progress) {
     try {
-      return evaluator.evaluatePrepare(request, attempt.cascadeSize, attempt.pending);
+      return evaluator.evaluatePrepare(request, attempt.cascadeSize, progress, attempt.pending);
     } catch (RuntimeException exception) {
       leadership.context.loop().reportDefect("the evaluation of a commit", exception);
       return new Evaluation.Refused(AbortReason.INTERNAL_ERROR);

@@ -56,6 +56,7 @@ final class PrepareEvaluator {
   Evaluation evaluatePrepare(
       PartitionRequest.Prepare request,
       SmallDeleteCheck.Result cascadeSize,
+      EvaluationProgress progress,
       PendingMutation pending) {
     PartitionResponse refusal =
         fence.findWriteRefusal(
@@ -72,45 +73,110 @@ final class PrepareEvaluator {
       boolean behind = refusal instanceof PartitionResponse.PartitionBehind;
       return new Refused(behind ? AbortReason.PARTITION_BEHIND : AbortReason.SENDER_BEHIND);
     }
-    if (!leadership.closedPrefixes.isEmpty()
+    // A range that is closed later awaits the attempt.
+    if (progress.beginTurn()
+        && !leadership.closedPrefixes.isEmpty()
         && request.conditions().stream().map(Condition::key).anyMatch(leadership::isClosed)) {
       return new Refused(AbortReason.LOCK_CONFLICT);
     }
+    Evaluation interruption = checkConditions(request, schema, progress, pending);
+    if (interruption != null) {
+      return interruption;
+    }
+    if (!countWrittenRows(request, schema, progress, pending)) {
+      return Evaluation.awaitNextTurn(leadership.context.loop());
+    }
+    Evaluation shortage = memory.reserveMemory(request, progress.deletesTree, pending);
+    if (shortage != null) {
+      return shortage;
+    }
+    DeleteStager stager = progress.stager;
+    if (stager != null && !stager.isDone()) {
+      return new Evaluation.Unfinished(stager.stageBatch(schema, pending));
+    }
+    var deletes = new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending);
+    if (progress.deletedKeys.size() > EvaluationProgress.MAX_TURN_ITEM_COUNT) {
+      if (progress.slicedDeletes == null) {
+        progress.slicedDeletes = deletes.new SlicedDeletes();
+      }
+      interruption = progress.slicedDeletes.deleteNextRows(progress);
+    }
+    return interruption != null
+        ? interruption
+        : addWrites(request, deletes, schema, progress, pending);
+  }
 
-    List<Condition> conditions = List.copyOf(request.conditions());
+  /** Returns null once all conditions hold, and otherwise how this turn of the evaluation ends. */
+  private @Nullable Evaluation checkConditions(
+      PartitionRequest.Prepare request,
+      Schema schema,
+      EvaluationProgress progress,
+      PendingMutation pending) {
+    int conditionCount = request.conditions().size();
+    int startIndex = progress.checkedConditionCount;
+    if (startIndex == conditionCount) {
+      return null;
+    }
+    int endIndex = progress.takeItems(startIndex, conditionCount);
+    List<Condition> conditions =
+        List.copyOf(
+            progress.isSliced
+                ? request.conditions().subList(startIndex, endIndex)
+                : request.conditions());
     for (int index = 0; index < conditions.size(); ) {
       for (byte[] storedValue :
           readConditionRows(conditions.subList(index, conditions.size()), pending.getReader())) {
         AbortReason reason = findViolation(conditions.get(index), schema, storedValue, pending);
         // After a miss, the remaining conditions are read only to collect theirs.
         if (reason != null && !pending.hasMisses()) {
-          return new Refused(reason, index);
+          return new Refused(reason, startIndex + index);
         }
         index++;
       }
-      if (TreeRowDeleter.exceedsRowLimit(request, pending)) {
+      if (progress.deletesTree && TreeRowDeleter.exceedsRowLimit(pending)) {
         return new Refused(AbortReason.OVERLOADED);
       }
       Evaluation shortage =
-          index < conditions.size() ? memory.reserveMemory(request, pending) : null;
+          startIndex + index < conditionCount
+              ? memory.reserveMemory(request, progress.deletesTree, pending)
+              : null;
       if (shortage != null) {
         return shortage;
       }
     }
     if (pending.hasMisses()) {
-      return new Evaluation.NeedsDiskRead();
+      return progress.isSliced
+          ? new Evaluation.Unfinished(pending.getReader().loadMisses())
+          : new Evaluation.NeedsDiskRead();
     }
-    countWrittenRows(request, schema, pending);
-    Evaluation shortage = memory.reserveMemory(request, pending);
-    return shortage != null ? shortage : addWrites(request, cascadeSize, schema, pending);
+    progress.checkedConditionCount = endIndex;
+    if (endIndex < conditionCount) {
+      return Evaluation.awaitNextTurn(leadership.context.loop());
+    }
+    if (progress.stager == null && !progress.deletesTree) {
+      progress.stager = DeleteStager.createIfLarge(leadership, request, pending);
+      pending.hasStagedRows = progress.stager != null;
+    }
+    return null;
   }
 
-  /** Counts the new and the old rows of the log entry, before any of them is copied. */
-  private void countWrittenRows(
-      PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
-    int deleteCopyCount = leadership.countLoggedCopies(/* deletesRow= */ true);
+  /**
+   * Counts the new and the old rows of the log entry, before any of them is copied. Returns whether
+   * all are counted.
+   */
+  private boolean countWrittenRows(
+      PartitionRequest.Prepare request,
+      Schema schema,
+      EvaluationProgress progress,
+      PendingMutation pending) {
+    int deleteCopyCount = leadership.countLoggedCopies(/* deletesRow= */ !pending.hasStagedRows);
     int updateCopyCount = leadership.countLoggedCopies(/* deletesRow= */ false);
-    for (Write write : request.writes()) {
+    int endIndex = progress.takeItems(progress.countedWriteCount, request.writes().size());
+    while (progress.countedWriteCount < endIndex) {
+      Write write = request.writes().get(progress.countedWriteCount++);
+      if (write instanceof Write.DeleteRow(byte[] key)) {
+        progress.deletedKeys.add(key);
+      }
       pending.addWrittenBytes(
           switch (write) {
             case Write.PutRow(byte[] key, byte[] payload) ->
@@ -126,6 +192,7 @@ final class PrepareEvaluator {
             case Write.PutEntry _, Write.RemoveEntry _ -> 0;
           });
     }
+    return endIndex == request.writes().size();
   }
 
   private boolean isOverloaded(PartitionRequest.Prepare request) {
@@ -196,17 +263,15 @@ final class PrepareEvaluator {
 
   private Evaluation addWrites(
       PartitionRequest.Prepare request,
-      SmallDeleteCheck.Result cascadeSize,
+      DeleteEvaluator deletes,
       Schema schema,
+      EvaluationProgress progress,
       PendingMutation pending) {
     addExclusiveWrites(request, pending);
-    var deletedKeys = new ArrayList<byte[]>(0);
     var patchedRows = new ArrayList<Write.PutRow>(0);
     TreeRowDeleter treeRows = null;
     for (Write write : request.writes()) {
-      if (write instanceof Write.DeleteRow(byte[] key)) {
-        deletedKeys.add(key);
-      } else if (write instanceof Write.DeleteTreeRow delete) {
+      if (write instanceof Write.DeleteTreeRow delete) {
         treeRows = treeRows == null ? new TreeRowDeleter(schema, pending) : treeRows;
         AbortReason refusal = treeRows.addDelete(delete);
         if (refusal != null) {
@@ -223,28 +288,31 @@ final class PrepareEvaluator {
           && !leadership.pendingWrites.listUndecidedWriters(key).isEmpty()) {
         // The entry would be stored after its removal.
         return new Refused(AbortReason.LOCK_CONFLICT);
-      } else {
+      } else if (!(write instanceof Write.DeleteRow)) {
         pending.getMutation().writes().add(write);
       }
     }
     if (isOverloaded(request)) {
       return new Refused(AbortReason.OVERLOADED);
     }
-    Evaluation evaluation =
-        deletedKeys.isEmpty()
-            ? new Evaluation.Accepted()
-            : new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
-                .addDeletes(deletedKeys);
+    Evaluation evaluation = new Evaluation.Accepted();
+    if (progress.slicedDeletes != null) {
+      evaluation = progress.slicedDeletes.finish();
+    } else if (!progress.deletedKeys.isEmpty()) {
+      evaluation = deletes.addDeletes(progress.deletedKeys);
+    }
     if (!(evaluation instanceof Evaluation.Accepted)) {
       return evaluation;
     }
     DeleteIntent intent = request.deleteIntent();
     if (intent != null && leadership.needsDeletePages()) {
-      new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
-          .retainMarkedRows(intent);
+      deletes.retainMarkedRows(intent);
+    }
+    if (progress.stager != null) {
+      pending.addDeletePages(List.of(progress.stager.createCommitPage()));
     }
     pending.completeMutation(request.tag().version(), request.events());
-    Evaluation shortage = memory.reserveMemory(request, pending);
+    Evaluation shortage = memory.reserveMemory(request, progress.deletesTree, pending);
     if (shortage != null) {
       return shortage;
     }

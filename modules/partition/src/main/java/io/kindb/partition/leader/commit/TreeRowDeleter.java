@@ -9,7 +9,6 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.leader.PendingMutation;
 import io.kindb.partition.protocol.AbortReason;
-import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
 import java.util.Arrays;
 import java.util.List;
@@ -29,10 +28,9 @@ final class TreeRowDeleter {
     this.pending = pending;
   }
 
-  /** Returns whether {@code request} deletes a tree, and has read too much of it. */
-  static boolean exceedsRowLimit(PartitionRequest.Prepare request, PendingMutation pending) {
-    return pending.getRowBytes() > MAX_BYTES
-        && request.writes().stream().anyMatch(Write.DeleteTreeRow.class::isInstance);
+  /** Returns whether the commit of a tree has read too much of it. */
+  static boolean exceedsRowLimit(PendingMutation pending) {
+    return pending.getRowBytes() > MAX_BYTES;
   }
 
   /** Adds the removal of the row and of its other entries to the mutation, or returns a refusal. */

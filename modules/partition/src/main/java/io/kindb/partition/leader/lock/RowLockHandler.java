@@ -57,6 +57,9 @@ public final class RowLockHandler {
 
   private static final long HEAP_BYTES_PER_CLAIM = 300;
 
+  /** Fewer new claims than this survive a young collection in a short pause. */
+  private static final int CLAIMS_PER_COLLECTION = 131_072;
+
   /** A transaction with at most this many locks in a partition is never refused for memory. */
   private static final int MAX_UNREFUSED_CLAIM_COUNT = 2_048;
 
@@ -162,7 +165,12 @@ public final class RowLockHandler {
     if (request.stagesSchema()) {
       holder.recordStagedSchema();
     }
+    int earlierClaimCount = holder.getClaimCount();
     List<RowLockClaim> claims = claimLocks(holder, request);
+    if (holder.getClaimCount() / CLAIMS_PER_COLLECTION
+        > earlierClaimCount / CLAIMS_PER_COLLECTION) {
+      getLoop().getMemoryBudget().requestYoungCollection();
+    }
     if (claims.stream().allMatch(RowLockClaim::isGranted)) {
       return reportClaims(request.tag(), holder, claims);
     }

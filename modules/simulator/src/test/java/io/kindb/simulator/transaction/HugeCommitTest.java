@@ -1,0 +1,113 @@
+package io.kindb.simulator.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.PartitionRequest.Resolve;
+import io.kindb.partition.state.Effect;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A delete whose share of one partition is evaluated in several turns, and stages its rows. */
+class HugeCommitTest extends TwoClientTestBase {
+  private static final int ROW_COUNT = 24_000;
+  private static final String SUM_SQL = "SELECT count(*), sum(id), sum(length(body)) FROM files";
+  private static final String EXPANDED_DELETE_SQL =
+      """
+      WITH deleted AS (DELETE FROM workspaces RETURNING id)
+      INSERT INTO audit SELECT generate_series(1, 20) FROM deleted""";
+
+  private List<List<Object>> originalSums = List.of();
+  private int stagedPageCount;
+
+  HugeCommitTest() {
+    super(SimulatedCluster.start(1, 3, 4));
+  }
+
+  @BeforeEach
+  void createWorkspace() {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query(
+        """
+        CREATE TABLE workspaces (id int PRIMARY KEY);
+        CREATE TABLE files (workspace_id int REFERENCES workspaces ON DELETE CASCADE, id int, body text,
+          PRIMARY KEY (workspace_id, id));
+        CREATE TABLE audit (id int PRIMARY KEY);
+        INSERT INTO workspaces VALUES (1)""");
+    for (int offset = 0; offset < ROW_COUNT; offset += 4_000) {
+      client.query(
+          "INSERT INTO files SELECT 1, %d + generate_series(1, 4000), repeat('x', 150)"
+              .formatted(offset));
+    }
+    originalSums = client.query(SUM_SQL);
+    cluster.addEffectListener(
+        effect -> stagedPageCount += effect instanceof Effect.StageDeletePage ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM files",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM files; COMMIT",
+        EXPANDED_DELETE_SQL
+      })
+  void stagedRowsAreRestoredOnce(String sql) {
+    client.query(sql);
+
+    assertThat(stagedPageCount).isPositive();
+    assertThat(countRows("files")).isZero();
+    assertUndoRestoresAllRows(sql.contains("workspaces") ? ROW_COUNT + 1 : ROW_COUNT);
+  }
+
+  @Test
+  void pagesOfAnAttemptThatLosesItsLeaderAreVoid() {
+    Promise<SqlResult> delete = client.execute(EXPANDED_DELETE_SQL);
+    simulation.runUntil(() -> stagedPageCount > 0);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      cluster.killNode(nodeIndex);
+      cluster.startNode(nodeIndex);
+    }
+    cluster.waitUntilReady();
+    var session = cluster.connect(0);
+
+    assertThat(delete.isDone() && delete.getValue().error() == null).isFalse();
+    assertThat(session.query(SUM_SQL)).isEqualTo(originalSums);
+    assertThat(session.query("SELECT id FROM audit")).isEmpty();
+    assertThat(session.query("SELECT delete_id FROM kindb.deletes")).isEmpty();
+  }
+
+  /** The other participants would start their recovery after about a second. */
+  @Test
+  void slowVoteIsNotAbortedByTheOtherParticipants() {
+    int[] abortCount = {0};
+    cluster.addEffectListener(
+        effect ->
+            abortCount[0] +=
+                effect instanceof Effect.Resolve resolve
+                        && resolve.commitTimestamp() == Resolve.ABORT
+                    ? 1
+                    : 0);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      cluster.getMachine(nodeIndex).setMaxBlockingLatencyMicros(400_000);
+    }
+
+    client.query(EXPANDED_DELETE_SQL);
+
+    assertThat(abortCount[0]).isZero();
+    assertThat(countRows("audit")).isEqualTo(20);
+  }
+
+  private void assertUndoRestoresAllRows(long deletedCount) {
+    assertThat(client.query("SELECT DISTINCT row_count FROM kindb.deletes"))
+        .containsExactly(List.of(deletedCount));
+    client.query(
+        "SELECT kindb.undo_delete(delete_id, true) FROM (SELECT delete_id FROM kindb.deletes LIMIT 1) newest");
+    assertThat(client.query(SUM_SQL)).isEqualTo(originalSums);
+  }
+}
