@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -22,13 +23,18 @@ public final class ForwardedRows {
   /** With fewer peers, the gateway confirms most reads itself, and they share batches. */
   private static final int MIN_PEER_COUNT = 5;
 
-  /** No node notices the loss of a forwarded read, so a timeout turns them off for this long. */
+  /**
+   * No node notices the loss of a forwarded read, so a timeout turns them off for this long, or
+   * until its answers arrive after all.
+   */
   private static final long SUSPENSION_MILLIS = 3_000;
 
   private final EventLoop loop;
   private final PartitionRouter router;
   private final Long2ObjectMap<Scan> scansById = new Long2ObjectOpenHashMap<>();
-  private long resumeMillis = Long.MIN_VALUE;
+
+  /** The number of missing answers of each scan whose timeout has suspended the forwarding. */
+  private final Long2IntOpenHashMap overdueCountsByScanId = new Long2IntOpenHashMap();
 
   ForwardedRows(EventLoop loop, PartitionRouter router) {
     this.loop = loop;
@@ -44,7 +50,7 @@ public final class ForwardedRows {
   /** Returns null if a scan of the partition's entries should not have its reads forwarded now. */
   public @Nullable Scan openScan(int partitionId) {
     if (router.getPeerCount() < MIN_PEER_COUNT
-        || loop.getMonotonicMillis() < resumeMillis
+        || !overdueCountsByScanId.isEmpty()
         || !router.startsNewBatch(partitionId)) {
       return null;
     }
@@ -55,9 +61,12 @@ public final class ForwardedRows {
 
   private void handleAnswer(ForwardedRead.Answer answer) {
     router.getNodeClocks().recordClock(answer.leaderNodeId(), answer.answers().clock());
-    Scan scan = scansById.get(answer.request().recipient().scanId());
+    long scanId = answer.request().recipient().scanId();
+    Scan scan = scansById.get(scanId);
     if (scan != null) {
       scan.addAnswer(answer);
+    } else {
+      overdueCountsByScanId.computeIfPresent(scanId, (_, count) -> count > 1 ? count - 1 : null);
     }
   }
 
@@ -148,7 +157,9 @@ public final class ForwardedRows {
     }
 
     private void handleTimeout(RowFetch target) {
-      resumeMillis = loop.getMonotonicMillis() + SUSPENSION_MILLIS;
+      long scanId = recipient.scanId();
+      overdueCountsByScanId.put(scanId, pendingPositions.cardinality());
+      loop.schedule(SUSPENSION_MILLIS, () -> overdueCountsByScanId.remove(scanId));
       for (int position : pendingPositions.stream().toArray()) {
         failRead(target, position);
       }
