@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /**
  * Sets the cost of one node's frames, from the samples of all its connections. Thread-safe. See
@@ -26,6 +27,8 @@ public final class CongestionMonitor {
   private static final int COST_PER_DELAY = 4;
   private static final int LINK_DELAY_DIVISOR = 8;
 
+  private static final double MESSAGE_RATE_GAIN = 0.25;
+
   /** Sharing outlasts the congestion, since each change of connection may reorder messages. */
   private static final long SHARING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -34,6 +37,7 @@ public final class CongestionMonitor {
   private volatile long windowStartNanos;
   private volatile long delayNanos;
   private volatile long linkDelayNanos;
+  private volatile double urgentMessagesPerNano;
   private volatile boolean areConnectionsShared;
   private long lastCongestionNanos;
 
@@ -56,6 +60,21 @@ public final class CongestionMonitor {
 
   long getFrameCostNanos() {
     return COST_PER_DELAY * delayNanos;
+  }
+
+  /**
+   * Returns the longest round trip to a relay that is worth the frame that it saves. The value is
+   * random, so that the relayed share of the messages grows steadily with the cost. It is at most
+   * half the mean interval between the messages to one of {@code nodeCount} nodes, since a direct
+   * link with frequent messages fills its frames sooner than a relay forwards them.
+   */
+  long drawRelayBudgetNanos(RandomGenerator random, int nodeCount) {
+    long currentDelayNanos = delayNanos;
+    return currentDelayNanos == 0
+        ? 0
+        : (long)
+            Math.min(
+                currentDelayNanos * random.nextDouble(1, 3), nodeCount / urgentMessagesPerNano / 2);
   }
 
   long getWindowStartNanos() {
@@ -87,9 +106,13 @@ public final class CongestionMonitor {
     long durationNanos = Math.abs(nowNanos - windowStartNanos);
     windowStartNanos = nowNanos;
     List<LinkSample> samples = new ArrayList<>();
+    double messagesPerNano = 0;
     for (int count = windowSchedules.size(); count > 0; count--) {
-      samples.add(windowSchedules.remove().finishWindow(nowNanos));
+      FrameSchedule schedule = windowSchedules.remove();
+      samples.add(schedule.finishWindow(nowNanos));
+      messagesPerNano += schedule.getUrgentMessagesPerNano();
     }
+    urgentMessagesPerNano += MESSAGE_RATE_GAIN * (messagesPerNano - urgentMessagesPerNano);
     boolean hasManyPeers =
         samples.stream().mapToInt(LinkSample::peerNodeId).distinct().count() >= MIN_PEER_COUNT;
     long medianNanos = CongestionEstimator.computeMedianDelayNanos(samples);

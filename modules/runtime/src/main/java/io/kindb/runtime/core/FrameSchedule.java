@@ -112,6 +112,10 @@ final class FrameSchedule {
     return sample;
   }
 
+  synchronized double getUrgentMessagesPerNano() {
+    return urgentMessagesPerNano;
+  }
+
   boolean isPolled() {
     return isPolled;
   }

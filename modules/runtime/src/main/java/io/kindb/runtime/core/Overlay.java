@@ -81,19 +81,14 @@ final class Overlay {
         : delayNanos + connection.getMeter().getRoundTripNanos();
   }
 
-  /**
-   * Returns the longest round trip to a relay that is worth the frame that it saves. The value is
-   * random, so that the relayed share of the messages grows steadily with the cost.
-   */
   private long drawRelayBudgetNanos() {
     NodeContext context = messenger.getContext();
-    if (context.isPacingForced()) {
-      return Long.MAX_VALUE;
-    }
-    long delayNanos = context.getCongestionMonitor().getDelayNanos();
-    return delayNanos == 0
-        ? 0
-        : (long) (delayNanos * messenger.getLoop().getRandom().nextDouble(1, 3));
+    return context.isPacingForced()
+        ? Long.MAX_VALUE
+        : context
+            .getCongestionMonitor()
+            .drawRelayBudgetNanos(
+                messenger.getLoop().getRandom(), context.getNetwork().getPeerGraph().getNodeCount());
   }
 
   private static boolean isActive(Connection connection, long nowNanos) {

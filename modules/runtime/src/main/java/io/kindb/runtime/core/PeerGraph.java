@@ -23,6 +23,10 @@ final class PeerGraph {
     }
   }
 
+  int getNodeCount() {
+    return peersByNodeId.size();
+  }
+
   boolean arePeers(int firstNodeId, int secondNodeId) {
     return getPeers(firstNodeId).contains(secondNodeId);
   }
