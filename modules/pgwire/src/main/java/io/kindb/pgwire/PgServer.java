@@ -2,6 +2,7 @@ package io.kindb.pgwire;
 
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.netty.ConnectionLimits;
+import io.kindb.runtime.netty.DelayedAcknowledgementHandler;
 import io.kindb.runtime.netty.HandshakeExecutor;
 import io.kindb.runtime.netty.LoopBufferAllocator;
 import io.kindb.runtime.netty.OffloadingWriteHandler;
@@ -75,6 +76,7 @@ public final class PgServer implements AutoCloseable {
           protected void initChannel(Channel channel) {
             clients.add(channel);
             OffloadingWriteHandler.install(channel);
+            DelayedAcknowledgementHandler.install(channel);
             EventLoop loop = getEventLoop.apply(channel);
             StartupHandler.install(channel, loop, admission, () -> getSessionFactory.apply(loop));
           }
