@@ -53,6 +53,10 @@ public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
     return Stream.concat(loopCpus.stream(), spareCpus.stream()).toList();
   }
 
+  static boolean isWorker(String threadName) {
+    return threadName.startsWith("ForkJoinPool-");
+  }
+
   /**
    * The collector may use every CPU, since the loops wait for its pauses. So may a compiler that
    * has a backlog, since the loops run slow code until it ends, and workers that have one, since
@@ -66,7 +70,7 @@ public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
     boolean isCollector = threadName.startsWith("GC Thread") || threadName.equals("VM Thread");
     return isCollector
             || (backlogs.isCompilerBusy && threadName.contains("CompilerThre"))
-            || (backlogs.areWorkersBusy && threadName.startsWith("ForkJoinPool-"))
+            || (backlogs.areWorkersBusy && isWorker(threadName))
         ? listCpus()
         : spareCpus;
   }

@@ -24,7 +24,7 @@ final class ThreadPlacer {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPlacer.class);
   private static final int INTERVALS_PER_REPETITION = 8;
 
-  /** Reads that wait this long in two intervals in a row show a backlog of the workers. */
+  /** Reads that wait this long in two intervals in a row show a backlog of the workers. So does one runnable worker without a CPU for each spare CPU, since a read that has a worker counts as no delay. */
   private static final long BUSY_READ_DELAY_MICROS = 10_000;
 
   /** The backlog vanishes on more CPUs while its cause remains, so they stay for this long. */
@@ -35,7 +35,9 @@ final class ThreadPlacer {
   /** Null if the JVM only interprets. */
   private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
 
+  private final RunQueueMeter workerMeter = new RunQueueMeter(System.nanoTime());
   private long compilationMillis;
+  private double waitingWorkerCount;
   private long previousReadDelayMicros;
   private long workerBusyEndInterval;
   private ThreadPlacement.Backlogs backlogs = ThreadPlacement.Backlogs.NONE;
@@ -47,7 +49,8 @@ final class ThreadPlacer {
 
   void updatePlacement(long readDelayMicros) {
     long totalMillis = compiler == null ? 0 : compiler.getTotalCompilationTime();
-    if (Math.min(readDelayMicros, previousReadDelayMicros) >= BUSY_READ_DELAY_MICROS) {
+    if (Math.min(readDelayMicros, previousReadDelayMicros) >= BUSY_READ_DELAY_MICROS
+        || waitingWorkerCount >= placement.spareCpus().size()) {
       workerBusyEndInterval = intervalCount + WORKER_BUSY_INTERVAL_COUNT;
     }
     ThreadPlacement.Backlogs previousBacklogs = backlogs;
@@ -57,9 +60,10 @@ final class ThreadPlacer {
             intervalCount < workerBusyEndInterval);
     if (backlogs.areWorkersBusy() != previousBacklogs.areWorkersBusy()) {
       LOGGER.info(
-          "workers run on {} CPUs: readDelayMicros={}",
+          "workers run on {} CPUs: readDelayMicros={} waitingWorkerCount={}",
           backlogs.areWorkersBusy() ? "all" : "the spare",
-          readDelayMicros);
+          readDelayMicros,
+          Math.round(waitingWorkerCount));
     }
     compilationMillis = totalMillis;
     previousReadDelayMicros = readDelayMicros;
@@ -71,6 +75,7 @@ final class ThreadPlacer {
   private void placeThreads() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       threads.forEach(this::placeThread);
+      waitingWorkerCount = workerMeter.finishPeriod(System.nanoTime());
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot list the threads of this process", exception);
     }
@@ -83,8 +88,11 @@ final class ThreadPlacer {
       if (!CpuAffinity.restrictThread(Integer.parseInt(thread.getFileName().toString()), cpus)) {
         LOGGER.debug("cannot restrict {} to CPUs {}", thread, cpus);
       }
+      if (ThreadPlacement.isWorker(threadName)) {
+        workerMeter.sampleThread(thread);
+      }
     } catch (IOException exception) {
-      LOGGER.debug("{} has ended", thread, exception);
+      LOGGER.debug("{} has ended, or has no scheduler statistics", thread, exception);
     }
   }
 }
