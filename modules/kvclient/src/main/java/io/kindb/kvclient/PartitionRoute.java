@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,10 @@ final class PartitionRoute {
   private final int partitionId;
   private final IntFunction<NodeActivity> activities;
   private final PingLimiter pingLimiter;
+
+  /** Receives the id of each node that redirects a request. */
+  private final IntConsumer redirectListener;
+
   private final LinkedSet<Delivery> deliveries = new LinkedSet<>();
 
   /** When each node was sent the latest ping that it has not answered. */
@@ -98,7 +103,9 @@ final class PartitionRoute {
       ClusterView cluster,
       int partitionId,
       IntFunction<NodeActivity> activities,
-      PingLimiter pingLimiter) {
+      PingLimiter pingLimiter,
+      IntConsumer redirectListener) {
+    this.redirectListener = redirectListener;
     this.pingLimiter = pingLimiter;
     this.activities = activities;
     this.loop = loop;
@@ -141,6 +148,23 @@ final class PartitionRoute {
     }
     setPresumedLeader(nodeId, false);
     leaderActivity.recordLeadership();
+  }
+
+  /**
+   * Follows the replica on {@code replicaNodeId}, which has named {@code hintedNodeId}, as a
+   * redirect would. A route to another working node may be newer than the hint, and open requests
+   * find the leader themselves.
+   */
+  void applyLeaderHint(int replicaNodeId, int hintedNodeId) {
+    if (hintedNodeId == replicaNodeId) {
+      activities.apply(replicaNodeId).recordLeadership();
+    }
+    if (hintedNodeId != Network.NO_NODE
+        && deliveries.isEmpty()
+        && !leaderMissing
+        && (getLastLeaderNodeId() == replicaNodeId || leaderActivity.mayHaveResigned())) {
+      setPresumedLeader(hintedNodeId, false);
+    }
   }
 
   boolean isLeaderMissing() {
@@ -284,6 +308,7 @@ final class PartitionRoute {
         && delivery.redirectCount++ < MAX_REDIRECT_COUNT) {
       setReportedLeader(suggestedNodeId, /* isRedirect= */ true);
       callLeader(delivery);
+      redirectListener.accept(refusingNodeId);
     } else {
       searchLeader();
     }

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -70,6 +71,8 @@ public final class PartitionRouter {
   private final NodeClocks nodeClocks;
   private final ParallelConfirmer parallelConfirmer;
   private final ForwardedRows forwardedRows;
+  private final RouteRefresher routeRefresher;
+  private final IntConsumer redirectListener = this::refreshRoutes;
   private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
 
   /** The routes that have had a request since the last sweep, or still have one. */
@@ -96,6 +99,7 @@ public final class PartitionRouter {
     localDispatcher = new PriorityDispatcher(loop);
     nodeClocks = new NodeClocks(loop);
     forwardedRows = new ForwardedRows(loop, this);
+    routeRefresher = new RouteRefresher(loop, clusterVersion, this::getRoute);
     pingLimiter = new PingLimiter(this::getPeerCount);
   }
 
@@ -339,6 +343,10 @@ public final class PartitionRouter {
     }
   }
 
+  private void refreshRoutes(int nodeId) {
+    routeRefresher.refreshRoutes(nodeId, getBatcher(nodeId).getLoopCount());
+  }
+
   public NodeClocks getNodeClocks() {
     return nodeClocks;
   }
@@ -492,7 +500,9 @@ public final class PartitionRouter {
     }
     PartitionRoute route = routes[partitionId];
     if (route == null) {
-      route = new PartitionRoute(loop, cluster, partitionId, this::getActivity, pingLimiter);
+      route =
+          new PartitionRoute(
+              loop, cluster, partitionId, this::getActivity, pingLimiter, redirectListener);
       routes[partitionId] = route;
     }
     return route;

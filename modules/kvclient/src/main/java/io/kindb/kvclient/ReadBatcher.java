@@ -103,6 +103,11 @@ final class ReadBatcher {
     return !suspended && !activity.silent;
   }
 
+  /** Returns the number of event loops that the node last reported, or 1. */
+  int getLoopCount() {
+    return loopCount;
+  }
+
   boolean hasOpenBatch(int partitionId) {
     return batches[partitionId % batches.length] != null;
   }

@@ -26,6 +26,7 @@ import io.kindb.partition.leader.read.ClockExchanger;
 import io.kindb.partition.leader.read.ReadContext;
 import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.lock.RowLockTable;
+import io.kindb.partition.protocol.LeaderQuery;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -182,6 +183,7 @@ public final class PartitionHost implements StateMachine.Factory {
             TermQuery.SERVICE,
             (_, query) ->
                 Promise.of(new TermQuery.Answer(followedTerms.getTerm(query.partitionId()))));
+    loop.getMessenger().serve(LeaderQuery.SERVICE, (_, _) -> Promise.of(listLeaderNodeIds()));
     loop.getMessenger().setClaimVerifier(followedTerms::followsAll);
     loop.getMessenger()
         .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));
@@ -390,6 +392,12 @@ public final class PartitionHost implements StateMachine.Factory {
       response.onValue(page -> rowForwarder.forwardReads(sourceNodeId, request, page));
     }
     return response;
+  }
+
+  private LeaderQuery.Answer listLeaderNodeIds() {
+    return new LeaderQuery.Answer(
+        replicasById.keySet().toIntArray(),
+        replicasById.values().stream().mapToInt(PartitionReplica::getLeaderNodeId).toArray());
   }
 
   /** A client that only waits for a cascade, or lists it, has no latency to protect. */

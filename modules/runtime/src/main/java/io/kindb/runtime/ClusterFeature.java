@@ -141,6 +141,9 @@ public enum ClusterFeature {
   /** A commit logs each statement's changes of its published rows, besides its net effect. */
   ROW_EVENTS(6),
 
+  /** A node lists the leaders of its partitions for a gateway that it has redirected. */
+  LEADER_QUERIES(6),
+
   /** One call carries requests to all partitions of a node, which paces the steps among them. */
   REQUEST_BATCHES(6),
 

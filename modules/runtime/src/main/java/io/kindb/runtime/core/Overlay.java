@@ -88,7 +88,8 @@ final class Overlay {
         : context
             .getCongestionMonitor()
             .drawRelayBudgetNanos(
-                messenger.getLoop().getRandom(), context.getNetwork().getPeerGraph().getNodeCount());
+                messenger.getLoop().getRandom(),
+                context.getNetwork().getPeerGraph().getNodeCount());
   }
 
   private static boolean isActive(Connection connection, long nowNanos) {

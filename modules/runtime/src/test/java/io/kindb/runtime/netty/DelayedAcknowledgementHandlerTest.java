@@ -51,10 +51,8 @@ class DelayedAcknowledgementHandlerTest {
         new ChannelInboundHandlerAdapter() {
           @Override
           public void channelRead(ChannelHandlerContext context, Object message) {
-                            group.schedule(
-                    () -> context.writeAndFlush(message),
-                    RESPONSE_DELAY_MILLIS,
-                    TimeUnit.MILLISECONDS);
+            group.schedule(
+                () -> context.writeAndFlush(message), RESPONSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
           }
         };
     Channel listener =

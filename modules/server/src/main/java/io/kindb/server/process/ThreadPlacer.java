@@ -24,7 +24,11 @@ final class ThreadPlacer {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPlacer.class);
   private static final int INTERVALS_PER_REPETITION = 8;
 
-  /** Reads that wait this long in two intervals in a row show a backlog of the workers. So does one runnable worker without a CPU for each spare CPU, since a read that has a worker counts as no delay. */
+  /**
+   * Reads that wait this long in two intervals in a row show a backlog of the workers. So does one
+   * runnable worker without a CPU for each spare CPU, since a read that has a worker counts as no
+   * delay.
+   */
   private static final long BUSY_READ_DELAY_MICROS = 10_000;
 
   /** The backlog vanishes on more CPUs while its cause remains, so they stay for this long. */

@@ -2,6 +2,7 @@ package io.kindb.simulator.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.protocol.LeaderQuery;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -85,6 +86,8 @@ class LeaderChangeTest {
   void globalBarrierAsksOnlyTheMovedPartitionsOneByOne() {
     SimulatedConnection connection = cluster.connect(1);
     connection.query("SELECT count(*) FROM tasks");
+    // Otherwise a background request's redirect corrects all routes before the barrier.
+    cluster.getSimulation().setCallDelay(request -> request instanceof LeaderQuery ? 10_000 : 0);
     cluster.getNode(0).setPhase(NodePhase.WARMING_UP);
     cluster.getSimulation().runFor(3_000);
     var askedIds = new TreeSet<Integer>();

@@ -9,7 +9,8 @@ import java.util.SplittableRandom;
 /**
  * Prints the simulated latency of the mix on 48 nodes whose hosts withhold CPU time. The arguments
  * are the seed, the interval between pauses of a node, and the interval between resignations of a
- * node, in milliseconds. An interval of 0 omits that event. The properties below change the traffic and the pauses.
+ * node, in milliseconds. An interval of 0 omits that event. The properties below change the traffic
+ * and the pauses.
  */
 final class UnevenHostsBenchmark {
   private static final int NODE_COUNT = 48;
