@@ -55,3 +55,11 @@ The machines mostly wait, so the next work is on coordination and not on a singl
 - Each wave of a cascade waits for its slowest node.
 - After a power loss of all nodes, beside a backup and 96 connections of reads in several partitions, the cluster served 17,000 requests/s for 168 s and never
   caught up. 474 barriers delayed commits for up to 3.2 s each. Without those clients there were 22, and the backlog was gone after 150 s.
+
+## The questions for 0.5.0
+
+Written before the runs. Local nodes cannot answer them, since their packets are cheap, their hosts equal, and three of them share every partition.
+
+1. With 40 million rows: do batched steps, the audit at one snapshot and larger undo batches gain on 48 machines what they gain in the simulator? Do commits
+   keep their rate beside slow barriers, after a zone's return and a power loss?
+2. With 200 million rows and the final code: what is the table above now, and what are the latency and the saturated rate beside 0.4.0 on the same machines?
