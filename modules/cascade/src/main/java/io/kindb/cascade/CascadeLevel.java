@@ -16,6 +16,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.StepResponse;
 import io.kindb.partition.protocol.Step;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.WorkClass;
@@ -233,7 +234,10 @@ final class CascadeLevel {
   }
 
   private boolean usesBatches(int width) {
-    return width >= thresholds.minBatchedWidth() && hasMemory() && getBatcher().isSparse(width);
+    return width >= thresholds.minBatchedWidth()
+        && gateway.clusterVersion().isActive(ClusterFeature.REQUEST_BATCHES)
+        && hasMemory()
+        && getBatcher().isSparse(width);
   }
 
   /** Other tasks scan while {@code read} waits for the disk or for another partition. */
@@ -325,10 +329,11 @@ final class CascadeLevel {
             .computePriority(Math.max(width, CascadePriority.MIN_LARGE_WIDTH));
     boolean usesBatches = usesBatches(width);
     for (StepOutbox outbox : outboxes) {
-      if (usesBatches && getBatcher().trySubmitOutbox(outbox, priority)) {
-        continue;
-      }
-      if (CascadePriority.isLarge(width)) {
+      if (usesBatches && StepBatcher.acceptsOutbox(outbox)) {
+        if (!getBatcher().trySubmitOutbox(outbox, priority)) {
+          retryAfterPing(outbox);
+        }
+      } else if (CascadePriority.isLarge(width)) {
         submitRequest(outbox, priority);
       } else {
         sendRequest(outbox, WorkClass.FOREGROUND, /* longPoll= */ true);
@@ -360,8 +365,8 @@ final class CascadeLevel {
   }
 
   /**
-   * A request without results is repeated alone, which finds the leader and handles refusals. The
-   * steps that wait are polled in a further batch, which is not {@code paced}.
+   * The steps that wait are polled in a further batch, which is not {@code paced}. A request that
+   * is refused or fails is repeated alone.
    */
   private void sendInBatch(int nodeId, StepOutbox outbox, WorkPriority priority, boolean paced) {
     PartitionRequest.ApplySteps request = createRequest(outbox, /* longPoll= */ true, paced);
@@ -369,20 +374,49 @@ final class CascadeLevel {
     gateway
         .router()
         .sendInBatch(nodeId, outbox.partitionId, request, WorkClass.CASCADE, timeoutMillis)
-        .onValue(
-            response ->
+        .onComplete(
+            (response, _) ->
                 guard.runGuarded(
                     () -> {
-                      if (response.orElse(null) instanceof PartitionResponse.StepResults results) {
-                        handleResults(
-                            outbox,
-                            request,
-                            results,
-                            waiting -> sendInBatch(nodeId, waiting, priority, /* paced= */ false));
-                      } else {
-                        submitRequest(outbox, priority);
+                      switch (response == null ? null : response.orElse(null)) {
+                        case PartitionResponse.StepResults results ->
+                            handleResults(
+                                outbox,
+                                request,
+                                results,
+                                waiting ->
+                                    sendInBatch(nodeId, waiting, priority, /* paced= */ false));
+                        case PartitionResponse.SenderBehind refusal
+                            when refusal.minimumVersion() > request.catalogVersion() -> {
+                          advanceCatalogVersion(refusal);
+                          retrySteps(outbox);
+                        }
+                        case null, default -> {
+                          if (response != null && response.isEmpty()) {
+                            retryAfterPing(outbox);
+                          } else {
+                            submitRequest(outbox, priority);
+                          }
+                        }
                       }
                     }));
+  }
+
+  /** The requests of a batch would pass the sender's window a few at a time. */
+  private void retryAfterPing(StepOutbox outbox) {
+    gateway
+        .router()
+        .awaitLeader(outbox.partitionId, WorkClass.CASCADE)
+        .onComplete((_, _) -> guard.runGuarded(() -> retrySteps(outbox)));
+  }
+
+  private void retrySteps(StepOutbox outbox) {
+    openOutboxesByPartitionId.remove(outbox.partitionId, outbox);
+    int index = 0;
+    for (Step step : outbox.steps.build().decodeSteps()) {
+      retryStep(outbox.partitionId, step, outbox.entries.get(index++));
+    }
+    refillWindow();
   }
 
   /** Returns the catalog version that tags the level's requests. */

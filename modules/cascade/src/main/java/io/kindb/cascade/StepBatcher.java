@@ -53,12 +53,13 @@ final class StepBatcher {
     return width <= maxSparseWidth;
   }
 
-  /** Returns false if {@code outbox} is large, or its partition has no presumed leader. */
+  static boolean acceptsOutbox(StepOutbox outbox) {
+    return outbox.steps.getSizeBytes() <= MAX_REQUEST_BYTES;
+  }
+
+  /** Returns false if the partition of {@code outbox} has no presumed leader. */
   boolean trySubmitOutbox(StepOutbox outbox, WorkPriority priority) {
-    int nodeId =
-        outbox.steps.getSizeBytes() > MAX_REQUEST_BYTES
-            ? Network.NO_NODE
-            : router.findRequestBatchNodeId(outbox.partitionId);
+    int nodeId = router.findRequestBatchNodeId(outbox.partitionId);
     if (nodeId == Network.NO_NODE) {
       return false;
     }

@@ -55,7 +55,7 @@ final class BackgroundDispatcher {
   private final Int2ObjectMap<Peer> peersByNodeId = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Peer> waitingPeers = new ArrayDeque<>();
   private final ArrayDeque<Peer> stalledPeers = new ArrayDeque<>();
-  private DelayWindow window = new DelayWindow();
+  private DelayWindow window;
   private int windowBurstCount;
   private boolean hasStalledPeerBurst;
   private long lastResponseMillis;
@@ -64,6 +64,7 @@ final class BackgroundDispatcher {
   BackgroundDispatcher(EventLoop loop, WindowSettings settings) {
     this.loop = loop;
     this.settings = settings;
+    window = new DelayWindow(settings.minLimit());
   }
 
   /** Calls {@code sender} when the window has room, after the call has returned. */
@@ -95,7 +96,7 @@ final class BackgroundDispatcher {
   private void dispatchBursts() {
     dispatchScheduled = false;
     if (windowBurstCount == 0 && loop.getMonotonicMillis() - lastResponseMillis > STALL_MILLIS) {
-      window = new DelayWindow(); // The old measurements describe another load.
+      window = new DelayWindow(settings.minLimit()); // The old measurements describe another load.
     }
     while (!waitingPeers.isEmpty()
         && window.hasCapacity()

@@ -12,7 +12,6 @@ package io.kindb.kvclient;
  * loop that has measured a lower base than the others.
  */
 final class DelayWindow {
-  private static final double MIN_LIMIT = 256;
   private static final double GROWTH_PER_ROUND_TRIP = 32;
   private static final double BASE_DELAY_FACTOR = 1.25;
 
@@ -25,12 +24,18 @@ final class DelayWindow {
   /** After this time, the base is measured again if the limit is low. */
   private static final long BASE_LIFETIME_NANOS = 5_000_000_000L;
 
-  private double limit = MIN_LIMIT;
+  private final double minLimit;
+  private double limit;
   private int inFlightCost;
   private double baseDelayNanos;
   private long baseExpiryNanos = Long.MIN_VALUE;
   private int sampleCost;
   private double sampleLogSum;
+
+  DelayWindow(double minLimit) {
+    this.minLimit = minLimit;
+    limit = minLimit;
+  }
 
   double getLimit() {
     return limit;
@@ -57,8 +62,8 @@ final class DelayWindow {
     double share = Math.min(1, cost / limit);
     double newLimit = limit * StrictMath.pow(ratio, share) + share * GROWTH_PER_ROUND_TRIP;
     // Delays say nothing about a limit that is not used.
-    limit = Math.clamp(newLimit, MIN_LIMIT, 2 * inFlightCost >= limit ? Double.MAX_VALUE : limit);
-    if (nowNanos >= baseExpiryNanos && limit <= 2 * MIN_LIMIT) {
+    limit = Math.clamp(newLimit, minLimit, 2 * inFlightCost >= limit ? Double.MAX_VALUE : limit);
+    if (nowNanos >= baseExpiryNanos && limit <= 2 * minLimit) {
       addBaseSample(cost, delayNanos, nowNanos);
     }
     inFlightCost -= cost;

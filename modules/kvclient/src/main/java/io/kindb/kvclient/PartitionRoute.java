@@ -167,6 +167,17 @@ final class PartitionRoute {
     }
   }
 
+  /** Records that {@code respondingNodeId} has answered a request in a batch to {@code nodeId}. */
+  void recordBatchResponse(int nodeId, int respondingNodeId) {
+    if (nodeId == leaderNodeId && deliveries.isEmpty()) {
+      if (respondingNodeId == nodeId) {
+        expectsRedirect = false;
+      } else {
+        setReportedLeader(respondingNodeId, /* isRedirect= */ true);
+      }
+    }
+  }
+
   boolean isLeaderMissing() {
     return leaderMissing;
   }

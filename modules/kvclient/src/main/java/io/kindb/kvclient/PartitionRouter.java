@@ -94,9 +94,9 @@ public final class PartitionRouter {
     cancellableWaits = new CancellableWaits(loop);
     this.cluster = cluster;
     clusterVersion = runtime.getClusterVersion();
-    requestDispatcher = new PriorityDispatcher(loop);
-    batchDispatcher = new PriorityDispatcher(loop);
-    localDispatcher = new PriorityDispatcher(loop);
+    requestDispatcher = new PriorityDispatcher(loop, WindowSettings::forClass);
+    batchDispatcher = new PriorityDispatcher(loop, _ -> WindowSettings.STEP_BATCHES);
+    localDispatcher = new PriorityDispatcher(loop, _ -> WindowSettings.PACED_STEPS);
     nodeClocks = new NodeClocks(loop);
     forwardedRows = new ForwardedRows(loop, this);
     routeRefresher = new RouteRefresher(loop, clusterVersion, this::getRoute);
@@ -145,18 +145,23 @@ public final class PartitionRouter {
     requestDispatcher.submitRequest(nodeId, priority, sender);
   }
 
-  /** As {@link #findBatchNodeId}, for {@link #sendInBatch}. */
+  /** Returns the presumed leader's node, or {@link Network#NO_NODE} if it has stopped answering. */
   public int findRequestBatchNodeId(int partitionId) {
-    return clusterVersion.isActive(ClusterFeature.REQUEST_BATCHES)
-        ? findBatchNodeId(partitionId)
-        : Network.NO_NODE;
+    PartitionRoute route = getRoute(partitionId);
+    int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
+    return nodeId == Network.NO_NODE || getActivity(nodeId).silent ? Network.NO_NODE : nodeId;
+  }
+
+  /** Completes when a leader of the partition has answered a ping, or fails after the timeout. */
+  public Promise<?> awaitLeader(int partitionId, WorkClass workClass) {
+    return send(partitionId, PartitionRoute.PING, workClass);
   }
 
   /**
    * Sends {@code request} once, in one call with the other batched requests of this turn to {@code
-   * nodeId}. The response arrives with the last of theirs. Yields nothing if the node does not lead
-   * the partition or the call fails, whether or not the request has run. The partition sees its own
-   * node as the source.
+   * nodeId}. The response arrives with the last of theirs. Yields nothing if no leader responds,
+   * whether or not the request has run, and fails if its handler does. The partition sees {@code
+   * nodeId} as the source. Needs {@link ClusterFeature#REQUEST_BATCHES}.
    */
   @SuppressWarnings("unchecked")
   public <R extends PartitionResponse> Promise<Optional<R>> sendInBatch(
@@ -180,10 +185,11 @@ public final class PartitionRouter {
   public <R extends PartitionResponse> Promise<R> sendBatchedOrRefuse(
       int partitionId, PartitionRequest<R> request) {
     int nodeId = findRequestBatchNodeId(partitionId);
-    if (nodeId == Network.NO_NODE) {
+    if (nodeId == Network.NO_NODE || !clusterVersion.isActive(ClusterFeature.REQUEST_BATCHES)) {
       return sendOrRefuse(partitionId, request);
     }
     return sendInBatch(nodeId, partitionId, request, WorkClass.FOREGROUND, BATCH_TIMEOUT_MILLIS)
+        .recover(_ -> Promise.of(Optional.empty()))
         .then(
             response ->
                 response.map(Promise::of).orElseGet(() -> sendOrRefuse(partitionId, request)));
@@ -537,7 +543,7 @@ public final class PartitionRouter {
 
   private RequestBatcher getRequestBatcher(int nodeId) {
     return requestBatchersByNodeId.computeIfAbsent(
-        nodeId, _ -> new RequestBatcher(loop, nodeId, getActivity(nodeId)));
+        nodeId, _ -> new RequestBatcher(loop, nodeId, getActivity(nodeId), this::getRoute));
   }
 
   private NodeActivity getActivity(int nodeId) {

@@ -6,11 +6,13 @@ import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.WorkPriority;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Selects the {@link BackgroundDispatcher} of a request by its class and its urgency. */
 final class PriorityDispatcher {
   private final EventLoop loop;
+  private final Function<WorkClass, WindowSettings> settings;
   private final Map<WorkClass, BackgroundDispatcher> dispatchersByClass =
       new EnumMap<>(WorkClass.class);
 
@@ -21,7 +23,8 @@ final class PriorityDispatcher {
   private final Map<WorkClass, BackgroundDispatcher> urgentDispatchersByClass =
       new EnumMap<>(WorkClass.class);
 
-  PriorityDispatcher(EventLoop loop) {
+  PriorityDispatcher(EventLoop loop, Function<WorkClass, WindowSettings> settings) {
+    this.settings = settings;
     this.loop = loop;
   }
 
@@ -33,6 +36,6 @@ final class PriorityDispatcher {
   }
 
   private BackgroundDispatcher createDispatcher(WorkClass workClass) {
-    return new BackgroundDispatcher(loop, WindowSettings.forClass(workClass));
+    return new BackgroundDispatcher(loop, settings.apply(workClass));
   }
 }

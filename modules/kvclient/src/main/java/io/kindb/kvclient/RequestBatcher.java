@@ -4,10 +4,12 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RequestBatch;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Sends requests of one turn to one node in one {@link RequestBatch}. It never retries. */
 final class RequestBatcher {
@@ -16,19 +18,22 @@ final class RequestBatcher {
   private final EventLoop loop;
   private final int nodeId;
   private final NodeActivity activity;
+  private final IntFunction<PartitionRoute> routes;
   private List<PartitionRequest.Envelope> envelopes = new ArrayList<>();
   private List<Promise<Optional<PartitionResponse>>> results = new ArrayList<>();
   private long timeoutMillis;
 
-  RequestBatcher(EventLoop loop, int nodeId, NodeActivity activity) {
+  RequestBatcher(
+      EventLoop loop, int nodeId, NodeActivity activity, IntFunction<PartitionRoute> routes) {
+    this.routes = routes;
     this.loop = loop;
     this.nodeId = nodeId;
     this.activity = activity;
   }
 
   /**
-   * Yields nothing unless the partition's leader has responded. The batch has the longest {@code
-   * requestTimeoutMillis} of its requests.
+   * Yields nothing unless the partition's leader has responded, and fails if its handler has. The
+   * batch has the longest {@code requestTimeoutMillis} of its requests.
    */
   Promise<Optional<PartitionResponse>> addRequest(
       PartitionRequest.Envelope envelope, long requestTimeoutMillis) {
@@ -65,16 +70,34 @@ final class RequestBatcher {
         .onComplete(
             (answers, _) -> {
               for (int index = 0; index < batchResults.size(); index++) {
-                PartitionResponse response =
-                    answers == null ? null : answers.responses().get(index);
-                if (response == null || response instanceof PartitionResponse.NotLeader) {
+                if (answers == null) {
                   batchResults.get(index).complete(Optional.empty());
                 } else {
-                  activity.recordLeadership();
-                  batchResults.get(index).complete(Optional.of(response));
+                  finishRequest(batch, answers, index, batchResults.get(index));
                 }
               }
             });
+  }
+
+  private void finishRequest(
+      RequestBatch batch,
+      RequestBatch.Answers answers,
+      int index,
+      Promise<Optional<PartitionResponse>> result) {
+    int partitionId = batch.envelopes().get(index).partitionId();
+    switch (answers.responses().get(index)) {
+      case null ->
+          result.fail(
+              new HandlerException("a request to partitionId=%d failed".formatted(partitionId)));
+      case PartitionResponse.NotLeader _ -> result.complete(Optional.empty());
+      case PartitionResponse response -> {
+        if (answers.nodeIds()[index] == nodeId) {
+          activity.recordLeadership();
+        }
+        routes.apply(partitionId).recordBatchResponse(nodeId, answers.nodeIds()[index]);
+        result.complete(Optional.of(response));
+      }
+    }
   }
 
   /** The sender's loop index spreads the batches over the loops of the recipient. */

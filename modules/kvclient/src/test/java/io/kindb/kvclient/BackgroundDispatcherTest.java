@@ -20,7 +20,8 @@ class BackgroundDispatcherTest {
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addNode(1).start().getEventLoop(0);
   private BackgroundDispatcher dispatcher =
-      new BackgroundDispatcher(loop, new WindowSettings(TARGET_DELAY_MILLIS, 1, Integer.MAX_VALUE));
+      new BackgroundDispatcher(
+          loop, new WindowSettings(TARGET_DELAY_MILLIS, 1, Integer.MAX_VALUE, /* minLimit= */ 256));
   private final List<Integer> sentLabels = new ArrayList<>();
 
   // A peer that serves one request per millisecond, behind a network.

@@ -41,7 +41,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       return (request instanceof Resolve resolve && resolve.isDeferrable())
           || (workClass == WorkClass.CASCADE
               && request instanceof ApplySteps steps
-              && steps.longPoll());
+              && steps.longPoll()
+              && !steps.paced());
     }
 
     /** The windows of cascades and backfills measure the delay of the direct link. */

@@ -29,6 +29,8 @@ class BatchedStepTest {
   private int batchCount;
   private int singleRequestCount;
   private int pacedRequestCount;
+  private int stepCount;
+  private int redirectCount;
   private int refusalCount;
   private int mutationCount;
 
@@ -56,7 +58,20 @@ class BatchedStepTest {
     }
 
     awaitDelete(delete);
-    assertThat(singleRequestCount).isPositive();
+    assertThat(stepCount).isGreaterThan(TASK_COUNT + COMMENT_COUNT);
+  }
+
+  @Test
+  void recipientForwardsTheStepsOfPartitionsThatItNoLongerLeads() {
+    loadProjects(SimulatedCluster.startWithOneLoop(1, NODE_COUNT, PARTITION_COUNT));
+    // The node reports high latency and transfers its leaderships, which makes the routes stale.
+    simulation.getNetwork().setJitterMicros(cluster.getMachine(5), 15_000);
+    simulation.runFor(8_000);
+
+    awaitDelete(startDelete());
+
+    assertThat(redirectCount).isPositive();
+    assertThat(singleRequestCount).isZero();
   }
 
   @Test
@@ -109,8 +124,12 @@ class BatchedStepTest {
         && envelope.request() instanceof PartitionRequest.ApplySteps steps) {
       pacedRequestCount += steps.paced() ? 1 : 0;
       singleRequestCount += steps.paced() ? 0 : 1;
+      stepCount += steps.steps().count();
       response.onComplete(
-          (value, _) -> refusalCount += value instanceof PartitionResponse.Overloaded ? 1 : 0);
+          (value, _) -> {
+            refusalCount += value instanceof PartitionResponse.Overloaded ? 1 : 0;
+            redirectCount += value instanceof PartitionResponse.NotLeader ? 1 : 0;
+          });
     }
   }
 

@@ -21,6 +21,7 @@ final class GiantDeleteBenchmark {
   private static final int COMMENT_COUNT = 374_000 * NODE_COUNT / 48;
   private static final int ROWS_PER_INSERT = 20_000;
   private static final long MEMORY_BUDGET_BYTES = 1L << 30;
+  private static final long SLOW_NODE_JITTER_MICROS = 15_000;
   private static final int WARMUP_MILLIS = 1_200;
   private static final int STEADY_MILLIS = 400;
   private static final int CLEANUP_MILLIS = 2_000;
@@ -36,6 +37,11 @@ final class GiantDeleteBenchmark {
     insertWorkspace(connection);
     MixLatencyBenchmark.configureNetwork(simulation.getNetwork(), arguments[0]);
     simulation.runFor(40_000);
+    // These nodes pass their leaderships on, so the routes of the others become stale.
+    for (int index = 1; index <= Integer.getInteger("slowNodes", 0); index++) {
+      simulation.getNetwork().setJitterMicros(cluster.getMachine(index), SLOW_NODE_JITTER_MICROS);
+      simulation.runFor(2_000);
+    }
     int rate = Integer.parseInt(arguments[1]);
     traffic.run(rate, WARMUP_MILLIS);
     var counter = new CascadeCounter(cluster);
