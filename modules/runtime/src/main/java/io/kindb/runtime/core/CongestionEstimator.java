@@ -36,10 +36,14 @@ final class CongestionEstimator {
   /** Limits the effect of a pause of this process, which delays all connections. */
   private static final double MAX_STEP_NANOS = 1_000_000;
 
-  /** Such a change shows a growing or vanished backlog, and is followed faster. */
+  /** Such a rise shows a growing backlog, and is followed faster. */
   private static final double SURGE_NANOS = 4_000_000;
 
   private static final double SURGE_GAIN = 0.5;
+
+  /** A fall by half shows that a backlog has drained, after which pacing only adds delay. */
+  private static final double DRAIN_GAIN = 0.75;
+
   private static final double DELAY_GAIN = 0.25;
   private static final double JITTER_GAIN = 1.0 / 16;
 
@@ -57,6 +61,7 @@ final class CongestionEstimator {
   private double jitterNanos;
   private double lowestDelayNanos;
   private double freeFramesPerSecond;
+  private boolean wasIdle;
   private int quietWindowCount;
   private double lowestQuietDelayNanos;
 
@@ -69,8 +74,13 @@ final class CongestionEstimator {
     double framesPerSecond = 1e9 * countFrames(samples) / durationNanos;
     double medianNanos = (double) computeMedianDelayNanos(samples);
     double stepNanos = medianNanos - delayNanos;
-    if (stepNanos > SURGE_NANOS + longestGapNanos || stepNanos < -SURGE_NANOS) {
+    // After an idle window, the gap is the time before the traffic began.
+    long maxPauseNanos = wasIdle ? 0 : longestGapNanos;
+    wasIdle = framesPerSecond < MIN_FREE_FRAMES_PER_SECOND;
+    if (stepNanos > SURGE_NANOS + maxPauseNanos) {
       delayNanos += SURGE_GAIN * stepNanos;
+    } else if (-stepNanos > Math.clamp(delayNanos / 2, MAX_STEP_NANOS, SURGE_NANOS)) {
+      delayNanos += DRAIN_GAIN * stepNanos;
     } else {
       delayNanos += DELAY_GAIN * Math.min(stepNanos, MAX_STEP_NANOS + delayNanos - jitterNanos);
     }

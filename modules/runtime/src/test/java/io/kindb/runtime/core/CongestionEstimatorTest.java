@@ -60,6 +60,30 @@ class CongestionEstimatorTest {
     assertThat(estimateMicros(10, 20_000, 3_000)).isZero();
   }
 
+  @Test
+  void idleTimeBeforeAnOverloadCountsAsNoPause() {
+    assertThat(estimateOneWindowMicros(20_000, 80_000)).isGreaterThan(8_000);
+  }
+
+  @Test
+  void pauseUnderLoadIsNoBacklog() {
+    estimateMicros(10, 8_000, 600);
+
+    assertThat(estimateOneWindowMicros(20_000, 80_000)).isLessThan(500);
+  }
+
+  @Test
+  void estimateFallsSoonAfterABacklogHasDrained() {
+    estimateMicros(3, 8_000, 5_000);
+
+    assertThat(estimateOneWindowMicros(1_500, 0)).isLessThan(2_000);
+  }
+
+  private long estimateOneWindowMicros(long delayMicros, long longestGapMicros) {
+    var samples = List.of(new LinkSample(1, 800, 1_000 * delayMicros));
+    return estimator.estimateDelayNanos(samples, WINDOW_NANOS, 1_000 * longestGapMicros) / 1_000;
+  }
+
   /** Returns the last estimate. */
   private long estimateMicros(int seconds, int framesPerSecond, long delayMicros) {
     var samples =

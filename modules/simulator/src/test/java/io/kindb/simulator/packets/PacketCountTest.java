@@ -123,7 +123,7 @@ class PacketCountTest {
         Stream.iterate(steadyReport, _ -> traffic.run(REQUESTS_PER_MILLI, 200)).limit(5).toList();
     MixTraffic.Report total = MixTraffic.Report.mergeReports(windows);
     System.out.println(total);
-    assertThat(total.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(22);
+    assertThat(total.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(20);
     for (MixTraffic.Report window : windows) {
       assertThat(window.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(30);
     }
