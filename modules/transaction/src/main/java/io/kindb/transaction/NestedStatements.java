@@ -62,6 +62,12 @@ public interface NestedStatements {
    */
   void markProvisional(Row newRow);
 
+  /** Returns the heap of the transaction's writes. */
+  long estimateWriteBytes();
+
+  /** Throws SQLSTATE 54000 if {@link #estimateWriteBytes} cannot reach {@code projectedBytes}. */
+  void checkWriteBytes(long projectedBytes);
+
   /** Makes the actions that reach {@code tableIds} part of the transaction, and reports them. */
   void watchActions(Set<Integer> tableIds);
 

@@ -57,7 +57,9 @@ final class ActionFirings {
 
   /** Fires the BEFORE triggers of {@code changes}, and queues the others. */
   Promise<Unit> fireTriggers(List<ActionChange> changes) {
-    return Batches.forEachSerially(changes, this::fireForChange).then(_ -> applyCorrections());
+    return Batches.forEachSerially(
+            changes, change -> fireForChange(change).then(_ -> routines.recordFiring()))
+        .then(_ -> applyCorrections());
   }
 
   private Promise<Unit> fireForChange(ActionChange change) {

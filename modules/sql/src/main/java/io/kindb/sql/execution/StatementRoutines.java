@@ -18,6 +18,9 @@ import java.util.function.Supplier;
  */
 final class StatementRoutines {
 
+  /** A firing takes about as long as reading this many rows. */
+  private static final int ROWS_PER_FIRING = 16;
+
   private final Frame frame;
   private final RoutineRunner runner;
   private final List<Firing> afterFirings = new ArrayList<>();
@@ -122,13 +125,25 @@ final class StatementRoutines {
         .then(_ -> frame.getNestedStatements().applyWrites())
         .then(new ActionFirings(frame, this, runner)::fireTriggers)
         .then(
-            _ ->
-                Batches.forEachSerially(
-                    afterFirings,
-                    firing ->
-                        Batches.forEachSerially(
-                            runner.deferTriggers(frame, firing),
-                            trigger ->
-                                runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE))));
+            _ -> {
+              var projection = new WriteProjection(frame.getNestedStatements(), afterFirings);
+              return Batches.forEachSerially(afterFirings, firing -> fireAfter(firing, projection));
+            });
+  }
+
+  /** Completes in a later turn if this one is used up, since a trigger may need no request. */
+  Promise<Unit> recordFiring() {
+    return frame.getExecution().recordProgress(ROWS_PER_FIRING);
+  }
+
+  private Promise<Unit> fireAfter(Firing firing, WriteProjection projection) {
+    return Batches.forEachSerially(
+            runner.deferTriggers(frame, firing),
+            trigger -> runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE))
+        .then(
+            _ -> {
+              projection.recordFiring(firing);
+              return recordFiring();
+            });
   }
 }

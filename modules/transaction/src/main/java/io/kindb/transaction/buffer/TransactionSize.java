@@ -125,9 +125,7 @@ public final class TransactionSize {
    * @param entryBytes the encoded size of the index entries that it commits
    */
   void reserve(long rowCount, long byteCount, long otherHeapBytes, long entryBytes) {
-    if (rowCount > MAX_ROW_COUNT) {
-      throw createLimitError("%d rows".formatted(MAX_ROW_COUNT));
-    }
+    checkRowCeiling(rowCount);
     if (rowCount >= collectedRowCount + ROWS_PER_COLLECTION) {
       collectedRowCount = rowCount;
       loop.getMemoryBudget().requestYoungCollection();
@@ -137,8 +135,7 @@ public final class TransactionSize {
     }
     long entryHeapBytes = entryBytes * HEAP_BYTES_PER_ENCODED_BYTE;
     heapBytes =
-        estimateRowBytes(rowCount)
-            + byteCount * HEAP_BYTES_PER_ENCODED_BYTE
+        estimateWriteBytes(rowCount, byteCount)
             + otherHeapBytes
             + entryHeapBytes
             + Math.max(0, lockCount - rowCount) * HEAP_BYTES_PER_LOCK;
@@ -150,6 +147,31 @@ public final class TransactionSize {
           getReservation(), Math.clamp(getReservation().getLimitBytes(), requiredBytes, heapBytes));
     }
     resizeSmallWrites(released || getReservedBytes() > 0 ? 0 : heapBytes);
+  }
+
+  static long estimateWriteBytes(long rowCount, long byteCount) {
+    return estimateRowBytes(rowCount) + byteCount * HEAP_BYTES_PER_ENCODED_BYTE;
+  }
+
+  /** Throws SQLSTATE 54000 if {@code rowCount} rows cannot fit, however narrow they are. */
+  void checkRowCount(long rowCount) {
+    checkRowCeiling(rowCount);
+    checkHeapBytes(estimateRowBytes(rowCount));
+  }
+
+  /** Throws SQLSTATE 54000 if {@code byteCount} exceeds the share of this or the smallest node. */
+  void checkHeapBytes(long byteCount) {
+    long limitBytes = loop.getMemoryBudget().getShareBytes(MemoryClass.WRITE_BUFFERS);
+    if (byteCount > limitBytes) {
+      throw MemoryRefusals.createWriteLimitError(limitBytes);
+    }
+    checkSmallestNode(byteCount);
+  }
+
+  private static void checkRowCeiling(long rowCount) {
+    if (rowCount > MAX_ROW_COUNT) {
+      throw createLimitError("%d rows".formatted(MAX_ROW_COUNT));
+    }
   }
 
   private void resizeSmallWrites(long byteCount) {

@@ -260,6 +260,21 @@ public final class WriteBuffer {
     return false;
   }
 
+  /** Returns the heap of the buffered writes, without what may exceed the transaction's share. */
+  public long estimateWriteBytes() {
+    return TransactionSize.estimateWriteBytes(rowCount, byteCount);
+  }
+
+  /** Throws SQLSTATE 54000 if {@link #estimateWriteBytes} cannot reach this. Reserves nothing. */
+  public void checkWriteBytes(long projectedBytes) {
+    transactionSize.checkHeapBytes(projectedBytes);
+  }
+
+  /** Throws SQLSTATE 54000 if the transaction cannot have this many rows. Reserves nothing. */
+  public void checkRowCount(long projectedRowCount) {
+    transactionSize.checkRowCount(projectedRowCount);
+  }
+
   /** Throws unless the transaction may grow by this much. */
   public void checkCapacity(long extraRowCount, long extraByteCount) {
     checkCapacity(extraRowCount, extraByteCount, 0);

@@ -17,6 +17,7 @@ import io.kindb.transaction.buffer.RowReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Finds the children that a transaction itself deletes or updates for a batch of referential
@@ -49,11 +50,15 @@ final class ExpandedChildren {
 
   private final WriteScope scope;
   private final RowReader reader;
+  private final LongConsumer countListener;
 
   /** Includes the rows that the caller holds and has not buffered yet. */
   private long foundRowCount;
 
-  ExpandedChildren(WriteScope scope, RowReader reader, long heldRowCount) {
+  /** {@code countListener} gets each new total of found and held rows, and may throw. */
+  ExpandedChildren(
+      WriteScope scope, RowReader reader, long heldRowCount, LongConsumer countListener) {
+    this.countListener = countListener;
     this.scope = scope;
     this.reader = reader;
     foundRowCount = heldRowCount;
@@ -92,6 +97,7 @@ final class ExpandedChildren {
 
   private void countRows(int rowCount) {
     foundRowCount += rowCount;
+    countListener.accept(foundRowCount);
     scope.buffer().checkCapacity(foundRowCount, 0, reader.getHeldRowBytes());
   }
 

@@ -30,6 +30,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,9 @@ public final class WriteApplier {
   /** The actions whose children are searched together, and then locked together. */
   private static final int ACTION_BATCH_SIZE = 1_024;
 
+  /** A wave with fewer rows is expanded in less time than a count could save. */
+  private static final int MIN_COUNTED_ROW_COUNT = 4_096;
+
   private final WriteScope scope;
   private final WriteBuffer buffer;
 
@@ -91,6 +95,7 @@ public final class WriteApplier {
   private final CascadedBlockerCheck blockerCheck;
   private final ReferenceTracker references = new ReferenceTracker();
   private @Nullable UpdateActions updateActions;
+  private @Nullable ExpansionCounter counter;
   private List<RowWrite> wave;
 
   /** The number of waves before {@code wave}. */
@@ -244,6 +249,7 @@ public final class WriteApplier {
                           ? Promise.of(false)
                           : planNextWave(actions));
             })
+        .andFinally(this::stopCounter)
         .then(_ -> needsFullExpansion ? Promise.done() : blockerCheck.checkReferences());
   }
 
@@ -402,7 +408,12 @@ public final class WriteApplier {
                     buffer.getLoop(),
                     actions,
                     ACTION_BATCH_SIZE,
-                    batch -> applyActions(reader, batch, outcomes)))
+                    batch ->
+                        applyActions(
+                            reader,
+                            batch,
+                            outcomes,
+                            rowCount -> checkExpansionSize(actions, rowCount))))
         .then(
             _ -> {
               scope.keys().throwIfCancelled();
@@ -445,7 +456,10 @@ public final class WriteApplier {
   }
 
   private Promise<Unit> applyActions(
-      RowReader reader, List<Action> actions, Map<byte[], Outcome> outcomes) {
+      RowReader reader,
+      List<Action> actions,
+      Map<byte[], Outcome> outcomes,
+      LongConsumer countListener) {
     var searches = new ArrayList<ExpandedChildren.Search>();
     for (Action action : actions) {
       if (action.expanded) {
@@ -455,7 +469,7 @@ public final class WriteApplier {
     }
     Iterator<ExpandedChildren.Search> remainingSearches = searches.iterator();
     Iterator<Action> remainingActions = actions.iterator();
-    return new ExpandedChildren(scope, reader, outcomes.size())
+    return new ExpandedChildren(scope, reader, outcomes.size(), countListener)
         .findAndLock(searches)
         .then(
             _ ->
@@ -469,6 +483,27 @@ public final class WriteApplier {
                       return addOutcomes(action, candidates, outcomes)
                           .map(_ -> remainingActions.hasNext());
                     }));
+  }
+
+  /** Starts to count below {@code waveActions} once they have found many rows. */
+  private void checkExpansionSize(List<Action> waveActions, long foundRowCount) {
+    if (counter != null) {
+      counter.throwIfRefused();
+    } else if (foundRowCount >= MIN_COUNTED_ROW_COUNT) {
+      counter = new ExpansionCounter(scope);
+      for (Action action : waveActions) {
+        if (action.expanded && action.newParent == null) {
+          counter.addPrefix(action.edge, action.prefix);
+        }
+      }
+      counter.start();
+    }
+  }
+
+  private void stopCounter() {
+    if (counter != null) {
+      counter.stop();
+    }
   }
 
   private Promise<Unit> addOutcomes(

@@ -113,6 +113,16 @@ final class StatementNesting implements NestedStatements {
   }
 
   @Override
+  public long estimateWriteBytes() {
+    return state.getBuffer().estimateWriteBytes();
+  }
+
+  @Override
+  public void checkWriteBytes(long projectedBytes) {
+    state.getBuffer().checkWriteBytes(projectedBytes);
+  }
+
+  @Override
   public void watchActions(Set<Integer> tableIds) {
     watchedTableIds.addAll(tableIds);
   }

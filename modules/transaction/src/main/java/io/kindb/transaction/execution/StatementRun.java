@@ -250,6 +250,7 @@ public final class StatementRun<T> {
   private boolean needsConfirmation() {
     return statementAttempt != null
         && statementAttempt.needsConfirmation()
+        && !(isNested && state.isConfirmedByCaller(statementAttempt.getCatalogVersion()))
         && (writeAttempt == null || !writeAttempt.isVersionConfirmed());
   }
 

@@ -159,6 +159,11 @@ public final class TransactionState {
     confirmedCallerVersion = Math.min(confirmedCallerVersion, version);
   }
 
+  /** Returns whether {@code version} is at least as new as one that the caller has confirmed. */
+  boolean isConfirmedByCaller(long version) {
+    return version >= confirmedCallerVersion;
+  }
+
   void clearConfirmedCaller() {
     confirmedCallerVersion = Long.MAX_VALUE;
   }
@@ -427,7 +432,7 @@ public final class TransactionState {
               writtenIds.addAll(buffer.listChangedTableIds());
               return CheckedCatalog.isUnchanged(schema, later, writtenIds, lockedIds);
             });
-    if (schema.getVersion() >= confirmedCallerVersion) {
+    if (isConfirmedByCaller(schema.getVersion())) {
       fence.recordConfirmation();
     }
     return fence;
