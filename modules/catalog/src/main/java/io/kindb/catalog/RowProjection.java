@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Since;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenCustomHashMap;
 import java.util.ArrayList;
@@ -23,8 +24,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns all columns of the table, by id
  * @param columnIds the columns to keep
+ * @param summedColumnIds kept integer columns of which the reader needs only the sums and the
+ *     NULLs. See {@link PartialSums}
  */
-public record RowProjection(List<Column> columns, int[] columnIds, List<Condition> conditions) {
+public record RowProjection(
+    List<Column> columns,
+    int[] columnIds,
+    List<Condition> conditions,
+    @Since(6) int[] summedColumnIds) {
   /** A longer tuple is seldom repeated, and is not worth its hash. */
   private static final int MAX_MERGED_TUPLE_BYTES = 1 << 10;
 
@@ -52,6 +59,14 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
    */
   public record Result(byte[] encoded, int rowCount, int requiredBytes) {}
 
+  public RowProjection(List<Column> columns, int[] columnIds, List<Condition> conditions) {
+    this(columns, columnIds, conditions, new int[0]);
+  }
+
+  public RowProjection withoutSums() {
+    return new RowProjection(columns, columnIds, conditions);
+  }
+
   /** Applies the projection to stored rows, and encodes the result. */
   public byte[] encodeRows(List<byte[]> storedValues) {
     return encodeFirstRows(storedValues, Integer.MAX_VALUE).encoded;
@@ -69,6 +84,7 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
     @Nullable Object[] values = new Object[isNeeded.length];
     var scratch = new ByteWriter();
     var countsByTuple = createTupleCounts();
+    var sums = new PartialSums(summedColumnIds);
     int rowCount = 0;
     int byteCount = 0;
     for (; rowCount < storedValues.size(); rowCount++) {
@@ -77,15 +93,26 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
         continue;
       }
       encodeTuple(values, scratch);
-      byteCount += scratch.getSize();
+      int tupleBytes = scratch.getSize() + sums.getMaxGrowthBytes();
+      byteCount += tupleBytes;
       if (byteCount > maxBytes) {
         break;
       } else if (scratch.getSize() > MAX_MERGED_TUPLE_BYTES) {
         result.writeVarInt(1);
         result.writeRaw(scratch.getBuffer(), 0, scratch.getSize());
-      } else if (countsByTuple.addTo(scratch.toByteArray(), 1) > 0) {
-        byteCount -= scratch.getSize();
+      } else if (summedColumnIds.length == 0) {
+        byteCount -= countsByTuple.addTo(scratch.toByteArray(), 1) > 0 ? tupleBytes : 0;
+      } else {
+        encodeTuple(sums.clearSummands(values), scratch);
+        byte[] tuple = scratch.toByteArray();
+        if (sums.addRow(tuple, values) && countsByTuple.addTo(tuple, 1) > 0) {
+          byteCount -= tupleBytes;
+        }
       }
+    }
+    for (@Nullable Object[] row : sums.listRows()) {
+      encodeTuple(row, scratch);
+      countsByTuple.addTo(scratch.toByteArray(), 1);
     }
     writeTuples(countsByTuple, result);
     return new Result(result.toByteArray(), rowCount, byteCount);

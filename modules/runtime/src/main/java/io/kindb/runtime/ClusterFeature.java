@@ -129,6 +129,9 @@ public enum ClusterFeature {
   /** The answer to a merged scan may omit the partitions that its loop does not lead. */
   PARTIAL_MERGED_SCANS(5),
 
+  /** A projection of rows can add the integers that its reader only sums. */
+  PARTIAL_SUMS(6),
+
   /** A snapshot's chunks may hold files of the store instead of keys and values. */
   SNAPSHOT_FILES(5),
 

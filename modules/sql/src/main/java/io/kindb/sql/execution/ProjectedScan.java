@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * emit both, so the conditions are applied again above it.
  *
  * @param columnIds the columns that the statement reads
+ * @param summedColumnIds see {@link RowProjection}
  */
-public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Bound> conditions)
+public record ProjectedScan(
+    IndexScan scan, int[] columnIds, List<IndexScan.Bound> conditions, int[] summedColumnIds)
     implements Operator {
   /** Every request to every partition carries the conditions, so it omits those beyond this. */
   private static final int MAX_CONDITION_BYTES = 1 << 10;
@@ -56,7 +58,8 @@ public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Boun
         encoded.add(encodedCondition);
       }
     }
-    return new RowProjection(scan.source().table().getTable().columns(), columnIds, encoded);
+    return new RowProjection(
+        scan.source().table().getTable().columns(), columnIds, encoded, summedColumnIds);
   }
 
   @Override

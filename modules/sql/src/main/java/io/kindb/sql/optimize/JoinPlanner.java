@@ -240,7 +240,8 @@ final class JoinPlanner {
     return new ProjectedScan(
         scan,
         readColumns.get(table.range().start(), table.range().end()).stream().toArray(),
-        restrictions.listComparisons(choice.appliedConjuncts()));
+        restrictions.listComparisons(choice.appliedConjuncts()),
+        /* summedColumnIds= */ new int[0]);
   }
 
   /** Arguments that come only from an enclosing query need a frame, but no left row. */

@@ -235,7 +235,9 @@ public final class Optimizer {
             ? new ExtremumPlanner(context, this, block.tree(), block.conjuncts())
                 .planInput(node.calls())
             : null;
-    return extremeRows != null ? extremeRows : createOperator(node.input());
+    return extremeRows != null
+        ? extremeRows
+        : new PartialSumPlanner(context, node).planInput(createOperator(node.input()));
   }
 
   private Operator planUpdate(UpdateNode node) {

@@ -21,6 +21,7 @@ public record OptimizerOptions(
     PREFIX_RANGES,
     MIXED_DIRECTIONS,
     RUN_LIMITS,
+    PARTIAL_SUMS,
     WRITES_BY_KEY
   }
 }

@@ -8,6 +8,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
@@ -129,9 +130,13 @@ final class StatementReads implements RowReads {
   public ValueCursor scanValues(ScanRange range, RowProjection projection) {
     hasQueried = true;
 
+    RowProjection supported =
+        state.getGateway().clusterVersion().isActive(ClusterFeature.PARTIAL_SUMS)
+            ? projection
+            : projection.withoutSums();
     Promise<ValueCursor> cursor =
         prepareRead(range.table(), range.index())
-            .map(_ -> reader.openValueCursor(range, projection));
+            .map(_ -> reader.openValueCursor(range, supported));
     return ValueCursor.of(
         () -> cursor.then(ValueCursor::fetchValues), () -> cursor.getValue().getHeldBytes());
   }
