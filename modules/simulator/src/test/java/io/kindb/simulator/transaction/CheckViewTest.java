@@ -60,7 +60,7 @@ class CheckViewTest {
     assertThat(result.rows()).isEmpty();
     assertThat(result.notices().getFirst().toString())
         .containsPattern(
-            "read 1000 rows and 512 of 512 partitions, and compared the replicas of [1-4]\\d\\d");
+            "read 1000 rows and 512 of 512 partitions, and compared the replicas of [1-9]\\d?$");
   }
 
   @Test

@@ -25,7 +25,7 @@ public final class ClusterAuditor {
   private static final int MAX_SLICE_COUNT = 64;
 
   private static final long CALL_TIMEOUT_MILLIS = AuditWorker.POLL_MILLIS + 8_000;
-  private static final long PROGRESS_INTERVAL_MILLIS = 10_000;
+  private static final long PROGRESS_INTERVAL_MILLIS = 5_000;
 
   private record Assignment(int nodeId, AuditWorker.Slice slice) {}
 
@@ -38,7 +38,7 @@ public final class ClusterAuditor {
   /**
    * Fails with SQLSTATE 40001 if a partition is unavailable or no snapshot lasts long enough. Once
    * {@code cancellationCheck} throws, the slices are no longer polled, and so their nodes cancel
-   * them. {@code progressListener} gets a message about every 10 s.
+   * them. {@code progressListener} gets a message about every 5 s.
    */
   public Promise<AuditReport> audit(Runnable cancellationCheck, Consumer<String> progressListener) {
     return Promise.start(
