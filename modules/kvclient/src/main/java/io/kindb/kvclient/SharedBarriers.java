@@ -34,6 +34,9 @@ public final class SharedBarriers {
 
   private static final long AVOIDANCE_MILLIS = 3_000;
 
+  /** In a larger cluster, the first barriers of all loops would delay commits for seconds. */
+  private static final int MAX_SMALL_NODE_COUNT = 12;
+
   /** Requests of two nodes within this time are contention. */
   private static final long OVERLAP_MILLIS = 50;
 
@@ -59,6 +62,7 @@ public final class SharedBarriers {
 
   private final EventLoop loop;
   private final PartitionRouter router;
+  private final ClusterView cluster;
   private final ClusterVersion clusterVersion;
   private final RoundMonitor roundMonitor;
   private final LinkedHashMap<BarrierRequest, Group> waitingGroups = new LinkedHashMap<>();
@@ -78,11 +82,13 @@ public final class SharedBarriers {
   SharedBarriers(
       EventLoop loop,
       PartitionRouter router,
+      ClusterView cluster,
       ClusterVersion clusterVersion,
       RoundMonitor roundMonitor) {
     this.roundMonitor = roundMonitor;
     this.loop = loop;
     this.router = router;
+    this.cluster = cluster;
     this.clusterVersion = clusterVersion;
   }
 
@@ -109,18 +115,19 @@ public final class SharedBarriers {
   }
 
   /**
-   * Without contention or slow rounds this loop uses {@code runner} itself, which saves a round
-   * trip. It also does if the coordinating loop does not answer.
+   * In a small cluster without contention or slow rounds, this loop uses {@code runner} itself,
+   * which saves a round trip. It also does if the coordinating loop does not answer.
    */
   public Promise<Long> requestTimestamp(BarrierRequest request, Runner runner) {
-    int nodeId = router.findBatchNodeId(COORDINATING_PARTITION_ID);
+    int nodeId = router.getLeaderNodeId(COORDINATING_PARTITION_ID);
     if (nodeId == Network.NO_NODE
+        || router.isLeaderMissing(COORDINATING_PARTITION_ID)
         || loop.getMonotonicMillis() < avoidanceEndMillis
         || !clusterVersion.isActive(ClusterFeature.SHARED_BARRIERS)) {
       return joinNextBarrier(request, runner);
     }
     long startMillis = loop.getMonotonicMillis();
-    if (startMillis >= sharingEndMillis && !roundMonitor.isSlow()) {
+    if (startMillis >= sharingEndMillis && !roundMonitor.isSlow() && cluster.getMemberIds().size() <= MAX_SMALL_NODE_COUNT) {
       sendNotice(nodeId, request);
       return joinNextBarrier(request, runner);
     }

@@ -126,6 +126,11 @@ final class PartitionLeader {
         });
   }
 
+  /** Completes when the inherited writes may become known. No request may arrive before. */
+  Promise<Unit> awaitInheritedBarriers() {
+    return reads.getBarriers().awaitArbiters();
+  }
+
   private void adoptHandover(Effect.HandOverHistory handover) {
     leadership.history.adoptImage(handover.history());
     // Any effect invalidates the handover on the other replicas.
@@ -209,10 +214,10 @@ final class PartitionLeader {
       effects.add(new Effect.HandOverLocks(holders));
     }
     if (leadership.hasFeature(ClusterFeature.HISTORY_HANDOVER)
-        && (leadership.history.coversGlobalSnapshot() || reads.getBarriers().hasOpenBarrier())) {
-      // The history includes the lazy proposals, so they must precede it in the log.
+        && (leadership.history.coversGlobalSnapshot() || reads.getBarriers().hasRecentBarrier())) {
+      // The history includes the lazy and the gated proposals, so they precede it in the log.
       leadership.flushProposals();
-      reads.getBarriers().releaseProposals();
+      leadership.releaseGatedProposals();
       effects.add(
           new Effect.HandOverHistory(
               leadership.nextTimestamp(),

@@ -35,6 +35,7 @@ final class PartitionReplica implements StateMachine {
   private final PartitionState state;
   private final PreparedBudget preparedBudget;
   private @Nullable PartitionLeader leader;
+  private Promise<Unit> servingStart = Promise.done();
   private @Nullable ReplicaChecksum checksum;
   private @Nullable Promise<Unit> electionWait;
   private boolean mayHoldLargePrepare;
@@ -63,8 +64,9 @@ final class PartitionReplica implements StateMachine {
     preparedBudget.resetReplica(state);
   }
 
+  /** Returns null unless this replica leads, and may serve requests. */
   @Nullable PartitionLeader findLeader() {
-    return leader;
+    return servingStart.isDone() ? leader : null;
   }
 
   PartitionState getState() {
@@ -86,7 +88,7 @@ final class PartitionReplica implements StateMachine {
    * when it can, or after a short timeout, which saves the gateway from polling for the leader.
    */
   @Nullable Promise<Unit> findElectionWait() {
-    if (leader != null || host.getFollowedTerms().getTerm(replica.getGroupId()) != 0) {
+    if (findLeader() != null || host.getFollowedTerms().getTerm(replica.getGroupId()) != 0) {
       return null;
     }
     if (electionWait == null || electionWait.isDone()) {
@@ -197,7 +199,8 @@ final class PartitionReplica implements StateMachine {
   public void onLeadershipGained() {
     leader = new PartitionLeader(host, replica, getState(), this::applyEffect, this::replaceLeader);
     leader.start(handover);
-    endElectionWait();
+    servingStart = leader == null ? Promise.done() : leader.awaitInheritedBarriers();
+    servingStart.onValue(_ -> endElectionWait());
   }
 
   /** Discards a leader whose handler has failed. The next one starts from the replicated state. */

@@ -201,16 +201,45 @@ class HistoryHandoverTest extends PartitionTestBase {
   }
 
   @Test
-  void transferExpiresBarrierWhoseArbiterAnEntryAwaits() {
+  void successorServesNothingBeforeItsExchangeWithTheArbiter() {
     ReadTime snapshot = takeGlobalSnapshot();
     Prepare update = updateParent(WITH_OTHERS, 1, 11);
     long voteTimestamp = prepare(update);
     TransactionId id = partition.createId();
-    sendOpenBarrier(id, new BarrierArbiter(ABSENT_NODE_ID, 0, 1_000, 1));
+    sendOpenBarrier(id, new BarrierArbiter(ABSENT_NODE_ID, 0, 50, 1));
     partition.send(new PartitionRequest.Resolve(update.id(), voteTimestamp));
-    runTransfer();
+    partition.beginTransfer();
+    partition.finishTransfer();
+    Promise<PartitionResponse> read =
+        partition.send(new PartitionRequest.GetRows(TAG, ReadTime.LATEST, List.of(key)));
+    partition.simulation.runFor(1_000);
+    assertThat(read.getValue()).isInstanceOf(PartitionResponse.NotLeader.class);
+    partition.applyLog();
+    partition.simulation.runFor(1);
     assertUnavailable(new ReadTime.CloseBarrier(id, partition.createId().timestamp()));
     assertOnlyLaterReadsSeeUpdate(snapshot);
+  }
+
+  @Test
+  void successorOpensBarrierAfterAnotherHasExpired() {
+    sendOpenBarrier(partition.createId());
+    partition.simulation.runFor(5_000);
+    TransactionId id = partition.createId();
+    runTransfer();
+    sendOpenBarrier(id);
+    assertThat(readValue(key, closeBarrier(id))).isEqualTo(10L);
+  }
+
+  @Test
+  void expiredBarrierDoesNotFailAnOlderOne() {
+    TransactionId olderId = partition.createId();
+    TransactionId id = partition.createId();
+    sendOpenBarrier(id);
+    partition.simulation.runFor(200);
+    sendOpenBarrier(id);
+    sendOpenBarrier(olderId);
+    assertThat(readValue(key, closeBarrier(olderId))).isEqualTo(10L);
+    assertUnavailable(new ReadTime.CloseBarrier(id, partition.createId().timestamp()));
   }
 
   @Test
@@ -260,7 +289,7 @@ class HistoryHandoverTest extends PartitionTestBase {
 
   private Promise<PartitionResponse> sendOpenBarrier(
       TransactionId id, @Nullable BarrierArbiter arbiter) {
-    var open = new ReadTime.OpenBarrier(id, 100, /* recordsTombstones= */ false, arbiter);
+    var open = new ReadTime.OpenBarrier(id, 100, /* recordsTombstones= */ false, arbiter, /* isNarrow= */ false);
     return partition.send(new PartitionRequest.GetRows(TAG, open, List.of()));
   }
 

@@ -64,6 +64,9 @@ public final class BarrierTimestamp {
   /** A partial barrier opens at the partitions with a longer round trip first. */
   private static final long MAX_FAST_PARTIAL_ROUND_MILLIS = 150;
 
+  /** A barrier is narrow if it has at most an eighth of all partitions. */
+  private static final int NARROW_FRACTION_DIVISOR = 8;
+
   /** The result of a round in which a partition reports an expired barrier. */
   private static final long EXPIRED = Long.MAX_VALUE;
 
@@ -164,9 +167,12 @@ public final class BarrierTimestamp {
   private Promise<Long> runPartialBarrier(
       PartialRound round, BarrierEntries entries, long timeoutMillis) {
     TransactionId id = gateway.committer().createTransactionId();
-    var open = new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones);
     var partitionIds = new LinkedHashSet<>(round.fastIds);
     partitionIds.addAll(round.slowIds);
+    boolean isNarrow =
+        supportsArbiters()
+            && partitionIds.size() * NARROW_FRACTION_DIVISOR <= sender.getPartitionCount();
+    var open = new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones, null, isNarrow);
     entries.clear();
     return openBarrier(round.slowIds, entries, open, 0)
         .then(clock -> openBarrier(round.fastIds, entries, open, clock))
@@ -240,7 +246,7 @@ public final class BarrierTimestamp {
     TransactionId id = gateway.committer().createTransactionId();
     long startMillis = gateway.loop().getMonotonicMillis();
     isDebtReported = false;
-    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones, arbiter))
+    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones, arbiter, /* isNarrow= */ false))
         .then(
             clock ->
                 arbiter == null

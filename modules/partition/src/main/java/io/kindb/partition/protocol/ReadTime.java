@@ -40,6 +40,8 @@ public sealed interface ReadTime {
    * @param recordsTombstones whether the snapshot will be pinned with its tombstones
    * @param arbiter if not null, commits wait only for that node. It needs a barrier at all
    *     partitions, because each vote of a commit must reach it
+   * @param isNarrow whether the barrier has so few of the partitions that it may take a larger share
+   *     of their time
    */
   @Tag(4)
   @Since(4)
@@ -47,10 +49,11 @@ public sealed interface ReadTime {
       TransactionId id,
       long timeoutMillis,
       boolean recordsTombstones,
-      @Since(6) @Nullable BarrierArbiter arbiter)
+      @Since(6) @Nullable BarrierArbiter arbiter,
+      @Since(6) boolean isNarrow)
       implements ReadTime {
     public OpenBarrier(TransactionId id, long timeoutMillis, boolean recordsTombstones) {
-      this(id, timeoutMillis, recordsTombstones, null);
+      this(id, timeoutMillis, recordsTombstones, null, /* isNarrow= */ false);
     }
   }
 

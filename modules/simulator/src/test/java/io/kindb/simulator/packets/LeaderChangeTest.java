@@ -3,6 +3,11 @@ package io.kindb.simulator.packets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.LeaderQuery;
+import java.util.HashSet;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.simulator.runtime.Simulation;
+import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.ClockQuery;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -104,6 +109,41 @@ class LeaderChangeTest {
     connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM tasks WHERE id = 1");
 
     assertThat(askedIds).hasSizeBetween(1, 96 / 6);
+  }
+
+  @Test
+  void slowGlobalBarrierOutlastsTransfersOfWrittenPartitions() {
+    Simulation simulation = cluster.getSimulation();
+    SimulatedConnection reader = cluster.connect(2);
+    String block = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM tasks WHERE id = 1; COMMIT";
+    simulation.setCallDelay(
+        request ->
+            switch (request) {
+              case ClockQuery _ -> 40;
+              case MergedScan _ -> 1_000;
+              case ReadBatch _ -> 1_000;
+              case PartitionRequest.Envelope(int id, PartitionRequest.Read<?> _, _) ->
+                  id == 1 ? 1_000 : 0;
+              default -> 0;
+            });
+    reader.query(block);
+    var barrierIds = new HashSet<TransactionId>();
+    simulation.setCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof MergedScan merged
+              && merged.scan().time() instanceof ReadTime.OpenBarrier open
+              && barrierIds.add(open.id())) {
+            cluster.getNode(barrierIds.size() + 2).setPhase(NodePhase.WARMING_UP);
+          }
+        });
+
+    var result = reader.execute(block);
+    while (!result.isDone()) {
+      updateTasks(100);
+    }
+
+    result.getValue().requireSuccess();
+    assertThat(barrierIds).hasSize(1);
   }
 
   private void updateTasks(int durationMillis) {

@@ -1,5 +1,8 @@
 package io.kindb.partition.leader.read;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import io.kindb.partition.leader.read.BarrierBudget.Cost;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.BarrierArbiter;
 import io.kindb.partition.protocol.ReadTime;
@@ -30,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each wait is only for the barriers that are open at its start, so overlapping snapshots starve
  * no commit.
  *
- * <p>Barriers continue across a leadership transfer. None is opened, closed or timed out until the
+ * <p>Barriers continue across a leadership transfer. The entries that await an arbiter then are
+ * proposed at once, and the successor serves nothing before an exchange of its own. No barrier is opened, closed or timed out until the
  * log has invalidated the handover, because until then another leader may adopt it too.
  */
 public final class SnapshotBarriers {
@@ -39,6 +43,11 @@ public final class SnapshotBarriers {
 
   /** A barrier with an arbiter counts from its first longer exchange. A commit needs two. */
   private static final long FREE_EXCHANGE_MILLIS = FREE_BARRIER_MILLIS / 2;
+
+  private static final int MAX_EXPIRED_ID_COUNT = 32;
+
+  /** Longer than the pause between two attempts of a reader. */
+  private static final long RECENT_BARRIER_MILLIS = 30_000;
 
   private static final class Barrier {
     final ReadTime.OpenBarrier request;
@@ -55,6 +64,10 @@ public final class SnapshotBarriers {
     boolean isBlocking() {
       return request.arbiter() == null;
     }
+
+    Cost getCost() {
+      return !isBlocking() ? Cost.ARBITRATED : request.isNarrow() ? Cost.NARROW : Cost.WIDE;
+    }
   }
 
   private final Leadership leadership;
@@ -63,11 +76,13 @@ public final class SnapshotBarriers {
   private final BarrierBudget budget = new BarrierBudget();
   private final Map<TransactionId, Barrier> barriersById = new LinkedHashMap<>();
 
-  /**
-   * At least the id timestamp of each barrier that has expired or that was lost with its leader.
-   */
+  /** The last barriers that have expired. In the watermark they would also fail older ones. */
+  private final SequencedSet<TransactionId> expiredIds = new LinkedHashSet<>(0);
+
+  /** At least the id timestamp of each other barrier that has expired, or was lost with its leader. */
   private long watermark;
 
+  private long recentEndMillis = Long.MIN_VALUE;
   private Promise<Unit> adoption = Promise.done();
 
   SnapshotBarriers(Leadership leadership, ClockExchanger exchanger) {
@@ -75,7 +90,7 @@ public final class SnapshotBarriers {
     this.exchanger = exchanger;
     loop = leadership.context.loop();
     watermark = leadership.nextTimestamp();
-    leadership.setProposalGate(() -> awaitBarriers(barrier -> !barrier.isBlocking()));
+    leadership.setProposalGate(this::awaitArbiters);
   }
 
   public boolean hasOpenBarrier() {
@@ -93,19 +108,17 @@ public final class SnapshotBarriers {
   }
 
   /**
-   * Proposes the entries that wait for an arbiter, because a handover must follow them in the log.
-   * Their barriers expire.
+   * Returns whether a barrier may be about to open. A successor without this leader's image would
+   * refuse it, since it cannot rule out that the barrier has expired.
    */
-  public void releaseProposals() {
-    if (leadership.hasGatedProposals()) {
-      listBarriers(barrier -> !barrier.isBlocking()).forEach(this::expireBarrier);
-      leadership.releaseGatedProposals();
-    }
+  public boolean hasRecentBarrier() {
+    return hasOpenBarrier() || loop.getMonotonicMillis() < recentEndMillis;
   }
 
   public Effect.Barriers createImage() {
     return new Effect.Barriers(
-        watermark, barriersById.values().stream().map(barrier -> barrier.request).toList());
+        expiredIds.stream().mapToLong(TransactionId::timestamp).reduce(watermark, Math::max),
+        barriersById.values().stream().map(barrier -> barrier.request).toList());
   }
 
   /**
@@ -135,7 +148,8 @@ public final class SnapshotBarriers {
   /** A repeated request never opens a barrier that has expired. */
   void openBarrier(ReadTime.OpenBarrier request) {
     TransactionId id = request.id();
-    if (id.timestamp() > watermark && !barriersById.containsKey(id)) {
+    recentEndMillis = loop.getMonotonicMillis() + RECENT_BARRIER_MILLIS;
+    if (!mayHaveExpired(id) && !barriersById.containsKey(id)) {
       startTimeout(addBarrier(request));
     }
   }
@@ -145,12 +159,21 @@ public final class SnapshotBarriers {
    * clock must have been raised to the snapshot's timestamp.
    */
   boolean closeBarrier(TransactionId id) {
-    return removeBarrier(id) || id.timestamp() > watermark;
+    return removeBarrier(id) || !mayHaveExpired(id);
+  }
+
+  private boolean mayHaveExpired(TransactionId id) {
+    return id.timestamp() <= watermark || expiredIds.contains(id);
   }
 
   /** Completes when a commit that arrives now may vote. */
   public Promise<Unit> awaitVotePermission() {
     return awaitBarriers(_ -> true);
+  }
+
+  /** Completes when the writes that have their timestamps by now may become known. */
+  public Promise<Unit> awaitArbiters() {
+    return awaitBarriers(barrier -> !barrier.isBlocking());
   }
 
   /** Yields {@code value} when the blocking barriers that are open now have ended. */
@@ -216,8 +239,8 @@ public final class SnapshotBarriers {
 
   private void expireBarrier(Barrier barrier) {
     TransactionId id = barrier.request.id();
-    if (removeBarrier(id)) {
-      watermark = Math.max(watermark, id.timestamp());
+    if (removeBarrier(id) && expiredIds.add(id) && expiredIds.size() > MAX_EXPIRED_ID_COUNT) {
+      watermark = Math.max(watermark, expiredIds.removeFirst().timestamp());
     }
   }
 
@@ -238,13 +261,13 @@ public final class SnapshotBarriers {
   private void recordDelay(long exchangeStartMillis) {
     long nowMillis = loop.getMonotonicMillis();
     long startMillis = exchangeStartMillis;
-    boolean isBlocking = false;
+    Cost cost = Cost.ARBITRATED;
     for (Barrier barrier : barriersById.values()) {
       if (barrier.delayStartMillis < nowMillis - FREE_BARRIER_MILLIS) {
         startMillis = Math.min(startMillis, barrier.delayStartMillis);
-        isBlocking |= barrier.isBlocking();
+        cost = barrier.getCost().compareTo(cost) > 0 ? barrier.getCost() : cost;
       }
     }
-    budget.recordDelay(startMillis, nowMillis, isBlocking);
+    budget.recordDelay(startMillis, nowMillis, cost);
   }
 }
