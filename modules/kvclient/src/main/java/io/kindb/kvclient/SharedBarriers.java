@@ -127,7 +127,9 @@ public final class SharedBarriers {
       return joinNextBarrier(request, runner);
     }
     long startMillis = loop.getMonotonicMillis();
-    if (startMillis >= sharingEndMillis && !roundMonitor.isSlow() && cluster.getMemberIds().size() <= MAX_SMALL_NODE_COUNT) {
+    if (startMillis >= sharingEndMillis
+        && !roundMonitor.isSlow()
+        && cluster.getMemberIds().size() <= MAX_SMALL_NODE_COUNT) {
       sendNotice(nodeId, request);
       return joinNextBarrier(request, runner);
     }

@@ -1,5 +1,6 @@
 package io.kindb.partition;
 
+import io.kindb.partition.protocol.BarrierScope;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -53,7 +54,9 @@ record MergedScanner(
         PartitionLeader leader = leaders.apply(partitionId);
         if (leader != null) {
           debtMillis =
-              Math.max(debtMillis, leader.getReadHandler().getBarriers().computeDebtMillis());
+              Math.max(
+                  debtMillis,
+                  leader.getReadHandler().getBarriers().computeDebtMillis(BarrierScope.GLOBAL));
         }
       }
     }

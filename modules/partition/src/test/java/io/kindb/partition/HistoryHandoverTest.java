@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.BarrierArbiter;
+import io.kindb.partition.protocol.BarrierScope;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -289,7 +290,9 @@ class HistoryHandoverTest extends PartitionTestBase {
 
   private Promise<PartitionResponse> sendOpenBarrier(
       TransactionId id, @Nullable BarrierArbiter arbiter) {
-    var open = new ReadTime.OpenBarrier(id, 100, /* recordsTombstones= */ false, arbiter, /* isNarrow= */ false);
+    var open =
+        new ReadTime.OpenBarrier(
+            id, 100, /* recordsTombstones= */ false, arbiter, BarrierScope.GLOBAL);
     return partition.send(new PartitionRequest.GetRows(TAG, open, List.of()));
   }
 

@@ -9,6 +9,7 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RoundMonitor;
 import io.kindb.kvclient.SharedBarriers;
 import io.kindb.partition.protocol.BarrierArbiter;
+import io.kindb.partition.protocol.BarrierScope;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class BarrierTimestamp {
   private static final Logger LOGGER = LoggerFactory.getLogger(BarrierTimestamp.class);
   private static final long MIN_LOGGED_DURATION_MILLIS = 500;
+  private static final int MAX_LOGGED_ID_COUNT = 8;
 
   /** The time for which an unreachable node or a crashed reader keeps a blocking barrier open. */
   private static final long INITIAL_TIMEOUT_MILLIS = 100;
@@ -51,7 +53,10 @@ public final class BarrierTimestamp {
   private static final int MAX_ATTEMPT_COUNT = 16;
 
   /** A statement whose partial barrier needs a longer time takes a global snapshot. */
-  private static final long MAX_PARTIAL_TIMEOUT_MILLIS = 800;
+  private static final long PARTIAL_TIMEOUT_MILLIS = 800;
+
+  /** After a slower round, a partial barrier would probably expire. */
+  private static final long MAX_PARTIAL_ROUND_MILLIS = PARTIAL_TIMEOUT_MILLIS * 2 / 5;
 
   private static final long INITIAL_ARBITER_TIMEOUT_MILLIS = 800;
 
@@ -60,6 +65,9 @@ public final class BarrierTimestamp {
 
   /** Estimates the debt of a slow barrier, if no partition reports one. */
   private static final int DEBT_PER_DURATION = 4;
+
+  /** Does not apply before cluster version 6, when slow barriers block commits. */
+  private static final long MAX_ESTIMATED_DEBT_MILLIS = 2_000;
 
   /** A partial barrier opens at the partitions with a longer round trip first. */
   private static final long MAX_FAST_PARTIAL_ROUND_MILLIS = 150;
@@ -85,6 +93,8 @@ public final class BarrierTimestamp {
   /** Whether the partitions have reported their debt for the current global barrier. */
   private boolean isDebtReported;
 
+  private final List<Integer> expiredPartitionIds = new ArrayList<>(0);
+
   BarrierTimestamp(Gateway gateway, ReadSender sender, boolean recordsTombstones) {
     this.recordsTombstones = recordsTombstones;
     this.gateway = gateway;
@@ -107,41 +117,47 @@ public final class BarrierTimestamp {
   /**
    * As {@link #chooseTimestamp}, for {@code partitionIds} and the rows of {@code entries} only.
    * Yields nothing if the rounds are too slow for a barrier that blocks commits.
+   *
+   * @param isFirst whether this is the statement's first barrier. A later narrow one does not wait
    */
-  Promise<OptionalLong> choosePartialTimestamp(List<Integer> partitionIds, BarrierEntries entries) {
-    return chooseWithPartialBarrier(partitionIds, entries, 0);
+  Promise<OptionalLong> choosePartialTimestamp(
+      List<Integer> partitionIds, BarrierEntries entries, boolean isFirst) {
+    boolean isNarrow = partitionIds.size() * NARROW_FRACTION_DIVISOR <= sender.getPartitionCount();
+    BarrierScope scope = isNarrow && supportsArbiters() ? BarrierScope.NARROW : BarrierScope.WIDE;
+    boolean awaitsDebt = isFirst || scope == BarrierScope.WIDE;
+    return measurePartialRound(partitionIds, scope)
+        .then(
+            round ->
+                supportsArbiters() && round.durationMillis > MAX_PARTIAL_ROUND_MILLIS
+                    ? Promise.of(EXPIRED)
+                    : sender
+                        .interruptOnCancel(
+                            gateway
+                                .roundMonitor()
+                                .awaitBarrierPeriod(awaitsDebt ? round.debtMillis : 0))
+                        .then(_ -> repeatPartialBarrier(round, entries, scope)))
+        .map(timestamp -> timestamp == EXPIRED ? OptionalLong.empty() : OptionalLong.of(timestamp));
   }
 
-  private Promise<OptionalLong> chooseWithPartialBarrier(
-      List<Integer> partitionIds, BarrierEntries entries, int attemptIndex) {
-    return measurePartialRound(partitionIds)
+  /** A barrier that fails before its timeout has met a new leader, so a second one follows. */
+  private Promise<Long> repeatPartialBarrier(
+      PartialRound round, BarrierEntries entries, BarrierScope scope) {
+    long endMillis = gateway.loop().getMonotonicMillis() + PARTIAL_TIMEOUT_MILLIS;
+    return runPartialBarrier(round, entries, scope)
         .then(
-            round -> {
-              long timeoutMillis =
-                  Math.min(
-                      computeTimeoutMillis(attemptIndex, round.durationMillis),
-                      MAX_PARTIAL_TIMEOUT_MILLIS);
-              return sender
-                  .interruptOnCancel(gateway.roundMonitor().awaitBarrierPeriod(round.debtMillis))
-                  .then(_ -> runPartialBarrier(round, entries, timeoutMillis))
-                  .then(
-                      timestamp -> {
-                        if (timestamp != EXPIRED) {
-                          return Promise.of(OptionalLong.of(timestamp));
-                        }
-                        return timeoutMillis == MAX_PARTIAL_TIMEOUT_MILLIS
-                            ? Promise.of(OptionalLong.empty())
-                            : chooseWithPartialBarrier(partitionIds, entries, attemptIndex + 1);
-                      });
-            });
+            timestamp ->
+                timestamp == EXPIRED && gateway.loop().getMonotonicMillis() < endMillis
+                    ? runPartialBarrier(round, entries, scope)
+                    : Promise.of(timestamp));
   }
 
   /** Finds the slow partitions and the highest debt, and fails if a partition is unavailable. */
-  private Promise<PartialRound> measurePartialRound(List<Integer> partitionIds) {
+  private Promise<PartialRound> measurePartialRound(
+      List<Integer> partitionIds, BarrierScope scope) {
     long startMillis = gateway.loop().getMonotonicMillis();
     var round = new PartialRound();
     PartitionRequest.Read<?> request =
-        createRequest(supportsArbiters() ? new ReadTime.BarrierProbe() : ReadTime.LATEST);
+        createRequest(supportsArbiters() ? new ReadTime.BarrierProbe(scope) : ReadTime.LATEST);
     return Parallel.map(
             partitionIds,
             partitionIds.size(),
@@ -165,14 +181,11 @@ public final class BarrierTimestamp {
 
   /** Opens the barrier at the slow partitions first, so no commit of the others waits for them. */
   private Promise<Long> runPartialBarrier(
-      PartialRound round, BarrierEntries entries, long timeoutMillis) {
+      PartialRound round, BarrierEntries entries, BarrierScope scope) {
     TransactionId id = gateway.committer().createTransactionId();
     var partitionIds = new LinkedHashSet<>(round.fastIds);
     partitionIds.addAll(round.slowIds);
-    boolean isNarrow =
-        supportsArbiters()
-            && partitionIds.size() * NARROW_FRACTION_DIVISOR <= sender.getPartitionCount();
-    var open = new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones, null, isNarrow);
+    var open = new ReadTime.OpenBarrier(id, PARTIAL_TIMEOUT_MILLIS, recordsTombstones, null, scope);
     entries.clear();
     return openBarrier(round.slowIds, entries, open, 0)
         .then(clock -> openBarrier(round.fastIds, entries, open, clock))
@@ -246,7 +259,14 @@ public final class BarrierTimestamp {
     TransactionId id = gateway.committer().createTransactionId();
     long startMillis = gateway.loop().getMonotonicMillis();
     isDebtReported = false;
-    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones, arbiter, /* isNarrow= */ false))
+    expiredPartitionIds.clear();
+    return runRound(
+            new ReadTime.OpenBarrier(
+                id,
+                timeoutMillis,
+                recordsTombstones,
+                arbiter,
+                supportsArbiters() ? BarrierScope.GLOBAL : BarrierScope.WIDE))
         .then(
             clock ->
                 arbiter == null
@@ -274,14 +294,19 @@ public final class BarrierTimestamp {
   private void recordBarrier(
       long durationMillis, @Nullable BarrierArbiter arbiter, long timestamp) {
     if (!isDebtReported && durationMillis > 2 * RoundMonitor.MAX_FAST_ROUND_MILLIS) {
-      gateway.roundMonitor().recordDebt(DEBT_PER_DURATION * durationMillis);
+      long debtMillis = DEBT_PER_DURATION * durationMillis;
+      gateway
+          .roundMonitor()
+          .recordDebt(
+              supportsArbiters() ? Math.min(debtMillis, MAX_ESTIMATED_DEBT_MILLIS) : debtMillis);
     }
-    if (durationMillis >= MIN_LOGGED_DURATION_MILLIS) {
+    if (durationMillis >= MIN_LOGGED_DURATION_MILLIS || (arbiter != null && timestamp == EXPIRED)) {
       LOGGER.info(
-          "the barrier of a global snapshot took durationMillis={}: arbiter={}, hasExpired={}",
+          "the barrier of a global snapshot took durationMillis={}: arbiter={}, hasExpired={} expiredPartitionIds={}",
           durationMillis,
           arbiter,
-          timestamp == EXPIRED);
+          timestamp == EXPIRED,
+          expiredPartitionIds.stream().limit(MAX_LOGGED_ID_COUNT).toList());
     }
   }
 
@@ -352,7 +377,9 @@ public final class BarrierTimestamp {
   private Promise<Long> askEachPartition(
       List<Integer> partitionIds, ReadTime time, long minTimestamp) {
     PartitionRequest.Read<?> request = createRequest(time);
-    return Parallel.map(partitionIds, id -> sender.send(id, request).map(this::getTimestamp))
+    return Parallel.map(
+            partitionIds,
+            id -> sender.send(id, request).map(response -> readTimestamp(id, response)))
         .map(timestamps -> timestamps.stream().reduce(minTimestamp, Math::max));
   }
 
@@ -364,7 +391,7 @@ public final class BarrierTimestamp {
     return Parallel.map(
             partitionIds,
             partitionIds.size(),
-            id -> sender.send(id, request).map(this::getTimestamp))
+            id -> sender.send(id, request).map(response -> readTimestamp(id, response)))
         .map(timestamps -> timestamps.stream().reduce(0L, Math::max));
   }
 
@@ -372,10 +399,12 @@ public final class BarrierTimestamp {
     return new PartitionRequest.GetRows(sender.getTag(), time, List.of());
   }
 
-  private long getTimestamp(ReadResponse response) {
-    return !(response instanceof PartitionResponse.SnapshotUnavailable)
-            && sender.checkFence(response) instanceof PartitionResponse.Rows rows
-        ? rows.timestamp()
-        : EXPIRED;
+  private long readTimestamp(int partitionId, ReadResponse response) {
+    if (!(response instanceof PartitionResponse.SnapshotUnavailable)
+        && sender.checkFence(response) instanceof PartitionResponse.Rows rows) {
+      return rows.timestamp();
+    }
+    expiredPartitionIds.add(partitionId);
+    return EXPIRED;
   }
 }

@@ -178,6 +178,10 @@ public final class Snapshot {
     return timestamp == 0 && !globalTimestampRequired && restartCount >= BARRIER_RESTART_COUNT;
   }
 
+  boolean isFirstBarrier() {
+    return restartCount == BARRIER_RESTART_COUNT;
+  }
+
   /**
    * No version is uncertain at {@code partitionIds}, whose barrier chose {@code barrierTimestamp}.
    */

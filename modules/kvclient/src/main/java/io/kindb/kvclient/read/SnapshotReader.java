@@ -171,7 +171,7 @@ final class SnapshotReader {
             1 << (target.getRestartCount() - 1));
     Promise<Unit> barrier =
         new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
-            .choosePartialTimestamp(readIds, entries)
+            .choosePartialTimestamp(readIds, entries, target.isFirstBarrier())
             .map(
                 timestamp -> {
                   if (timestamp.isEmpty()) {

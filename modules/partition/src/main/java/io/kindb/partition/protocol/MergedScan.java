@@ -38,7 +38,7 @@ public record MergedScan(
    * {@code page} is null unless every partition but {@code omittedIds} has answered with a page.
    *
    * @param barrierDebtMillis if the scan closes a barrier, the highest {@link
-   *     PartitionResponse.BarrierDebt} of the partitions
+   *     PartitionResponse.BarrierDebt} of the partitions' global barriers
    */
   public record Answer(
       int loopCount,

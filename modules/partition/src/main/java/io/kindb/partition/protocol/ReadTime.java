@@ -40,8 +40,6 @@ public sealed interface ReadTime {
    * @param recordsTombstones whether the snapshot will be pinned with its tombstones
    * @param arbiter if not null, commits wait only for that node. It needs a barrier at all
    *     partitions, because each vote of a commit must reach it
-   * @param isNarrow whether the barrier has so few of the partitions that it may take a larger share
-   *     of their time
    */
   @Tag(4)
   @Since(4)
@@ -50,10 +48,10 @@ public sealed interface ReadTime {
       long timeoutMillis,
       boolean recordsTombstones,
       @Since(6) @Nullable BarrierArbiter arbiter,
-      @Since(6) boolean isNarrow)
+      @Since(6) BarrierScope scope)
       implements ReadTime {
     public OpenBarrier(TransactionId id, long timeoutMillis, boolean recordsTombstones) {
-      this(id, timeoutMillis, recordsTombstones, null, /* isNarrow= */ false);
+      this(id, timeoutMillis, recordsTombstones, null, BarrierScope.WIDE);
     }
   }
 
@@ -65,8 +63,10 @@ public sealed interface ReadTime {
   @Since(4)
   record CloseBarrier(TransactionId id, long timestamp) implements ReadTime {}
 
-  /** Reads nothing, and ignores the fence. The response is {@code BarrierDebt}. */
+  /**
+   * Reads nothing, and ignores the fence. The response is the {@code BarrierDebt} of {@code scope}.
+   */
   @Tag(6)
   @Since(6)
-  record BarrierProbe() implements ReadTime {}
+  record BarrierProbe(BarrierScope scope) implements ReadTime {}
 }

@@ -1,5 +1,6 @@
 package io.kindb.simulator.packets;
 
+import io.kindb.replication.NodePhase;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
@@ -11,11 +12,13 @@ import java.util.random.RandomGenerator;
  * Prints the simulated latency of lists and writes of one parent's children, on 24 nodes of which a
  * quarter have slow links. The arguments are rates of both, per second. The property {@code
  * retransmissions} is the share of frames that take 200 ms longer, and {@code children} is the
- * initial number of children.
+ * initial number of children. With {@code blocks}, that many global snapshots a second run beside
+ * other writes, while nodes pause and pass on their leaderships.
  */
 final class BusyParentBenchmark {
   private static final int NODE_COUNT = 24;
   private static final int CHILD_COUNT = Integer.getInteger("children", 30);
+  private static final int BLOCK_RATE = Integer.getInteger("blocks", 0);
   private static final int DURATION_MILLIS = 8_000;
   private static final String LIST =
       "SELECT * FROM comments WHERE task_id = 1 ORDER BY id DESC LIMIT 20";
@@ -38,10 +41,10 @@ final class BusyParentBenchmark {
     SimulatedConnection connection = cluster.connect(0);
     connection.query(
         """
-        CREATE TABLE tasks (id int PRIMARY KEY);
+        CREATE TABLE tasks (id int PRIMARY KEY, edit_count int);
         CREATE TABLE comments (id int PRIMARY KEY, task_id int REFERENCES tasks, edit_count int)
         """);
-    connection.query("INSERT INTO tasks VALUES (1)");
+    connection.query("INSERT INTO tasks SELECT generate_series(1, 2000)");
     for (; nextId < CHILD_COUNT; nextId++) {
       connection.query("INSERT INTO comments VALUES (%d, 1, 0)".formatted(nextId));
       liveIds.add(nextId);
@@ -60,7 +63,12 @@ final class BusyParentBenchmark {
   private void runTraffic(int rate) {
     var listMillis = new ArrayList<Long>();
     var writeMillis = new ArrayList<Long>();
+    var blockMillis = new ArrayList<Long>();
+    var otherWriteMillis = new ArrayList<Long>();
     for (int millis = 0; millis < DURATION_MILLIS; millis++) {
+      if (BLOCK_RATE > 0) {
+        sendBlocksAndFaults(millis, blockMillis, otherWriteMillis);
+      }
       if (random.nextInt(1_000) < rate) {
         sendStatement(LIST, listMillis, () -> {});
       }
@@ -73,6 +81,32 @@ final class BusyParentBenchmark {
     System.out.printf(
         "%d/s: p50, p99 and maximum in ms: lists %s, writes %s%n",
         rate, formatLatencies(listMillis), formatLatencies(writeMillis));
+    if (BLOCK_RATE > 0) {
+      System.out.printf(
+          "blocks %s, other writes %s%n",
+          formatLatencies(blockMillis), formatLatencies(otherWriteMillis));
+    }
+  }
+
+  private void sendBlocksAndFaults(int millis, List<Long> blockMillis, List<Long> writeMillis) {
+    sendStatement(
+        "UPDATE tasks SET edit_count = 1 WHERE id = " + random.nextInt(2, 2_000),
+        writeMillis,
+        () -> {});
+    if (random.nextInt(1_000) < BLOCK_RATE) {
+      sendStatement(
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM tasks WHERE id = 2; COMMIT",
+          blockMillis,
+          () -> {});
+    }
+    int nodeIndex = random.nextInt(NODE_COUNT);
+    if (millis % 1_000 == 0) {
+      cluster.getNode(nodeIndex).setPhase(NodePhase.WARMING_UP);
+      simulation.schedule(2_000, () -> cluster.getNode(nodeIndex).setPhase(NodePhase.RUNNING));
+    } else if (millis % 200 == 0) {
+      cluster.getMachine(nodeIndex).pause();
+      simulation.schedule(random.nextInt(180), cluster.getMachine(nodeIndex)::resume);
+    }
   }
 
   /** Inserts, updates and deletes are equally likely. */

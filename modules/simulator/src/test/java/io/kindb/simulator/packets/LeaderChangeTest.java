@@ -2,20 +2,20 @@ package io.kindb.simulator.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.LeaderQuery;
-import java.util.HashSet;
-import io.kindb.partition.protocol.TransactionId;
-import io.kindb.simulator.runtime.Simulation;
-import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.ClockQuery;
+import io.kindb.partition.protocol.LeaderQuery;
+import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.NodePhase;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;

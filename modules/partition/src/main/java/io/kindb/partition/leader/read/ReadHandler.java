@@ -3,6 +3,7 @@ package io.kindb.partition.leader.read;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.BarrierScope;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -67,9 +68,9 @@ public final class ReadHandler {
   }
 
   public Promise<PartitionResponse> read(PartitionRequest.Read<?> request) {
-    if (request.time() instanceof ReadTime.BarrierProbe) {
+    if (request.time() instanceof ReadTime.BarrierProbe(BarrierScope scope)) {
       return leadership.confirmResponse(
-          new PartitionResponse.BarrierDebt(barriers.computeDebtMillis()));
+          new PartitionResponse.BarrierDebt(barriers.computeDebtMillis(scope)));
     }
     Promise<Unit> adoption = barriers.findPendingAdoption(request.time());
     if (adoption != null) {
@@ -94,8 +95,8 @@ public final class ReadHandler {
    */
   @Nullable PartitionResponse readWithoutWaiting(
       NonBlockingReader storage, PartitionRequest.Read<?> request) {
-    if (request.time() instanceof ReadTime.BarrierProbe) {
-      return new PartitionResponse.BarrierDebt(barriers.computeDebtMillis());
+    if (request.time() instanceof ReadTime.BarrierProbe(BarrierScope scope)) {
+      return new PartitionResponse.BarrierDebt(barriers.computeDebtMillis(scope));
     }
     if (barriers.findPendingAdoption(request.time()) != null) {
       return null;

@@ -1,19 +1,20 @@
 package io.kindb.partition.leader.read;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import io.kindb.partition.leader.read.BarrierBudget.Cost;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.BarrierArbiter;
+import io.kindb.partition.protocol.BarrierScope;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,9 @@ import org.jspecify.annotations.Nullable;
  * no commit.
  *
  * <p>Barriers continue across a leadership transfer. The entries that await an arbiter then are
- * proposed at once, and the successor serves nothing before an exchange of its own. No barrier is opened, closed or timed out until the
- * log has invalidated the handover, because until then another leader may adopt it too.
+ * proposed at once, and the successor serves nothing before an exchange of its own. No barrier is
+ * opened, closed or timed out until the log has invalidated the handover, because until then
+ * another leader may adopt it too.
  */
 public final class SnapshotBarriers {
   /** A blocking barrier that is shorter does not count against the {@link BarrierBudget}. */
@@ -64,29 +66,25 @@ public final class SnapshotBarriers {
     boolean isBlocking() {
       return request.arbiter() == null;
     }
-
-    Cost getCost() {
-      return !isBlocking() ? Cost.ARBITRATED : request.isNarrow() ? Cost.NARROW : Cost.WIDE;
-    }
   }
 
-  private final Leadership leadership;
   private final EventLoop loop;
   private final ClockExchanger exchanger;
-  private final BarrierBudget budget = new BarrierBudget();
+  private final Map<BarrierScope, BarrierBudget> budgets = new EnumMap<>(BarrierScope.class);
   private final Map<TransactionId, Barrier> barriersById = new LinkedHashMap<>();
 
   /** The last barriers that have expired. In the watermark they would also fail older ones. */
   private final SequencedSet<TransactionId> expiredIds = new LinkedHashSet<>(0);
 
-  /** At least the id timestamp of each other barrier that has expired, or was lost with its leader. */
+  /**
+   * At least the id timestamp of each other barrier that has expired, or was lost with its leader.
+   */
   private long watermark;
 
   private long recentEndMillis = Long.MIN_VALUE;
   private Promise<Unit> adoption = Promise.done();
 
   SnapshotBarriers(Leadership leadership, ClockExchanger exchanger) {
-    this.leadership = leadership;
     this.exchanger = exchanger;
     loop = leadership.context.loop();
     watermark = leadership.nextTimestamp();
@@ -102,9 +100,9 @@ public final class SnapshotBarriers {
   }
 
   /** Returns the {@linkplain BarrierBudget#getDebtMillis debt}, with that of the open barriers. */
-  public long computeDebtMillis() {
-    recordDelay(Long.MAX_VALUE);
-    return budget.getDebtMillis(loop.getMonotonicMillis());
+  public long computeDebtMillis(BarrierScope scope) {
+    recordDelay(scope, Long.MAX_VALUE);
+    return getBudget(scope).getDebtMillis(loop.getMonotonicMillis());
   }
 
   /**
@@ -219,7 +217,7 @@ public final class SnapshotBarriers {
         () -> {
           if (loop.getMonotonicMillis() > startMillis + FREE_EXCHANGE_MILLIS) {
             barrier.delayStartMillis = Math.min(barrier.delayStartMillis, startMillis);
-            recordDelay(startMillis);
+            recordDelay(barrier.request.scope(), startMillis);
           }
         });
   }
@@ -245,9 +243,10 @@ public final class SnapshotBarriers {
   }
 
   private boolean removeBarrier(TransactionId id) {
-    recordDelay(Long.MAX_VALUE);
-    Barrier barrier = barriersById.remove(id);
+    Barrier barrier = barriersById.get(id);
     if (barrier != null) {
+      recordDelay(barrier.request.scope(), Long.MAX_VALUE);
+      barriersById.remove(id);
       if (barrier.timeout != null) {
         barrier.timeout.cancel();
       }
@@ -257,17 +256,22 @@ public final class SnapshotBarriers {
     return barrier != null;
   }
 
-  /** Counts the time of the open barriers, and that since {@code exchangeStartMillis}. */
-  private void recordDelay(long exchangeStartMillis) {
+  /**
+   * Counts the time of the open barriers of {@code scope}, and that since {@code waitStartMillis}.
+   */
+  private void recordDelay(BarrierScope scope, long waitStartMillis) {
     long nowMillis = loop.getMonotonicMillis();
-    long startMillis = exchangeStartMillis;
-    Cost cost = Cost.ARBITRATED;
+    long startMillis = waitStartMillis;
     for (Barrier barrier : barriersById.values()) {
-      if (barrier.delayStartMillis < nowMillis - FREE_BARRIER_MILLIS) {
+      if (barrier.request.scope() == scope
+          && barrier.delayStartMillis < nowMillis - FREE_BARRIER_MILLIS) {
         startMillis = Math.min(startMillis, barrier.delayStartMillis);
-        cost = barrier.getCost().compareTo(cost) > 0 ? barrier.getCost() : cost;
       }
     }
-    budget.recordDelay(startMillis, nowMillis, cost);
+    getBudget(scope).recordDelay(startMillis, nowMillis);
+  }
+
+  private BarrierBudget getBudget(BarrierScope scope) {
+    return budgets.computeIfAbsent(scope, BarrierBudget::create);
   }
 }
