@@ -56,3 +56,5 @@ It keeps its start time, and its WAL can pass the imported LSN before the node c
 | For the copy, whose snapshot is ahead of the stream: the publication's comment | Chosen. It is one write for each snapshot |
 
 The start time is still compared, since a restore from files can pair a slot with the WAL of another time.
+
+An import of 0.4.0 followed a source under steady writes through a rolling upgrade of three nodes, a `verify` and six more kills. In both runs it finished with equal rows, and no connection lost the proof.

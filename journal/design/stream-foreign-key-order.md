@@ -55,3 +55,10 @@ Making every such DDL wait for all cascades would delay migrations of unrelated 
 
 The first version with a temporary file failed on a node of 512 MB: the 48 MiB of delayed rows and the sort together took the whole memory budget, and the next page of the log was refused.
 A cascade that has exceeded the limit now delays only its tombstones, and a page within the merger's own target is never refused.
+
+A PostgreSQL 15 subscriber enforced all keys as NO ACTION, beside one node, in one run each:
+
+| A delete of 500,000 rows | 0.4.0, 1 GB | Now, 512 MB |
+|---|---|---|
+| 440,000 of them are under a NO ACTION key, whose children the cascade reaches last | Stopped with 23503 | Equal, 11 s after the cascade |
+| The root's parent is deleted and its UNIQUE value reused during the cascade | Stopped with 23503 | Equal, 5 s after the cascade |
