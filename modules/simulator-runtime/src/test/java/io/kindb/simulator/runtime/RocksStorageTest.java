@@ -42,6 +42,30 @@ class RocksStorageTest extends StorageContractTest {
     directory = directory.resolve("empty");
   }
 
+  @Test
+  void prefetchReadsTheTableFilesUpToItsLimit() throws Exception {
+    var random = new SplittableRandom(1);
+    for (int count = 0; count < 10_000; count++) {
+      byte[] value = new byte[400];
+      random.nextBytes(value);
+      session.put(drawChildKey(random), value);
+    }
+    session.submit();
+    storage.flush();
+    long fileBytes;
+    try (Stream<Path> paths = Files.list(directory)) {
+      fileBytes =
+          paths
+              .filter(path -> path.toString().endsWith(".sst"))
+              .mapToLong(path -> path.toFile().length())
+              .sum();
+    }
+    var rocksStorage = (RocksStorage) storage;
+
+    assertThat(rocksStorage.startPrefetch(Long.MAX_VALUE).get()).isEqualTo(fileBytes);
+    assertThat(rocksStorage.startPrefetch(1 << 20).get()).isBetween(1L << 20, fileBytes / 2);
+  }
+
   /** Each restart empties the block cache. */
   @Test
   void readOfDataOnDiskMissesInsteadOfReturningAWrongResult() {

@@ -8,6 +8,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
+import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
@@ -168,6 +169,28 @@ class TieredSessionTest {
     assertThat(session.get(createKey(5))).isNull();
     assertThat(session.get(createKey(2_000_000))).isNull();
     assertThat(session.scanKeys(createKey(0), createKey(Long.MAX_VALUE), 10_000)).hasSize(550);
+    assertThat(store.readCount).isZero();
+  }
+
+  /** Each group has ten slices, whose loads take 10 ms on average. */
+  @Test
+  void preloadOverlapsTheLoadsOfSeveralGroups() {
+    var absentKeys = new ArrayList<byte[]>();
+    for (int groupId = GROUP_ID; groupId < GROUP_ID + 16; groupId++) {
+      for (long id = 0; id < 5_000; id++) {
+        store.put(createKey(groupId, id), new byte[0]);
+      }
+      absentKeys.add(createKey(groupId, 5_000));
+    }
+    store.isResident = false;
+    openSession(16 << 20);
+    simulation.getNodes().getLast().setMaxBlockingLatencyMicros(20_000);
+    absentKeys.stream().skip(1).forEach(key -> session.cacheGroup(Storage.getGroupId(key)));
+    simulation.runFor(800);
+    store.readCount = 0;
+
+    absentKeys.forEach(key -> assertThat(session.get(key)).isNull());
+
     assertThat(store.readCount).isZero();
   }
 
@@ -458,6 +481,10 @@ class TieredSessionTest {
   }
 
   private static byte[] createKey(long id) {
-    return ByteBuffer.allocate(14).putShort((short) GROUP_ID).putInt(7).putLong(id).array();
+    return createKey(GROUP_ID, id);
+  }
+
+  private static byte[] createKey(int groupId, long id) {
+    return ByteBuffer.allocate(14).putShort((short) groupId).putInt(7).putLong(id).array();
   }
 }

@@ -9,13 +9,12 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
-import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.Effect;
 import io.kindb.replication.NodePhase;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,34 +115,41 @@ class LeaderChangeTest {
     Simulation simulation = cluster.getSimulation();
     SimulatedConnection reader = cluster.connect(2);
     String block = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM tasks WHERE id = 1; COMMIT";
-    simulation.setCallDelay(
-        request ->
-            switch (request) {
-              case ClockQuery _ -> 40;
-              case MergedScan _ -> 1_000;
-              case ReadBatch _ -> 1_000;
-              case PartitionRequest.Envelope(int id, PartitionRequest.Read<?> _, _) ->
-                  id == 1 ? 1_000 : 0;
-              default -> 0;
-            });
+    simulation.setCallDelay(request -> request instanceof MergedScan ? 50 : 0);
     reader.query(block);
-    var barrierIds = new HashSet<TransactionId>();
-    simulation.setCallObserver(
-        (_, _, request, _) -> {
-          if (request instanceof MergedScan merged
-              && merged.scan().time() instanceof ReadTime.OpenBarrier open
-              && barrierIds.add(open.id())) {
-            cluster.getNode(barrierIds.size() + 2).setPhase(NodePhase.WARMING_UP);
+    var barriers = new GlobalBarrierCounter(simulation);
+    var inheritedBarriers = new ArrayList<ReadTime.OpenBarrier>();
+    cluster.addEffectListener(
+        effect -> {
+          if (effect instanceof Effect.HandOverHistory handover) {
+            inheritedBarriers.addAll(handover.barriers().openBarriers());
           }
         });
-
+    simulation.setCallDelay(
+        request -> request instanceof ClockQuery ? 100 : closesBarrier(request) ? 2_000 : 0);
     var result = reader.execute(block);
-    while (!result.isDone()) {
-      updateTasks(100);
-    }
+    simulation.runUntil(() -> barriers.takeCount() > 0);
+    updateTasks(300);
+    barriers.takeCount();
+    cluster.getNode(3).setPhase(NodePhase.WARMING_UP);
+    updateTasks(500);
+    simulation.setCallDelay(_ -> 0);
 
-    result.getValue().requireSuccess();
-    assertThat(barrierIds).hasSize(1);
+    simulation.await(result).requireSuccess();
+    assertThat(inheritedBarriers).isNotEmpty();
+    assertThat(barriers.takeCount()).isZero();
+  }
+
+  private static boolean closesBarrier(Object request) {
+    ReadTime time =
+        switch (request) {
+          case MergedScan merged -> merged.scan().time();
+          case ReadBatch batch when !batch.items().isEmpty() ->
+              batch.items().getFirst().request().time();
+          case PartitionRequest.Envelope(_, PartitionRequest.Read<?> read, _) -> read.time();
+          default -> null;
+        };
+    return time instanceof ReadTime.CloseBarrier;
   }
 
   private void updateTasks(int durationMillis) {
