@@ -74,9 +74,6 @@ final class CascadeLevel {
   private static final long MIN_LINGER_MILLIS = 20;
   private static final int REQUESTS_PER_LINGER_MILLI = 32;
 
-  /** A leader responds to a long poll after 2 s. */
-  private static final long BATCH_TIMEOUT_MILLIS = 3_000;
-
   private static final long FAILURE_RETRY_DELAY_MILLIS = 5_000;
 
   final LevelGuard guard;
@@ -330,9 +327,7 @@ final class CascadeLevel {
     boolean usesBatches = usesBatches(width);
     for (StepOutbox outbox : outboxes) {
       if (usesBatches && StepBatcher.acceptsOutbox(outbox)) {
-        if (!getBatcher().trySubmitOutbox(outbox, priority)) {
-          retryAfterPing(outbox);
-        }
+        getBatcher().submitOutbox(outbox, priority);
       } else if (CascadePriority.isLarge(width)) {
         submitRequest(outbox, priority);
       } else {
@@ -343,16 +338,12 @@ final class CascadeLevel {
 
   private StepBatcher getBatcher() {
     if (batcher == null) {
-      batcher =
-          new StepBatcher(
-              gateway,
-              (nodeId, outbox, priority) ->
-                  sendInBatch(nodeId, outbox, priority, /* paced= */ true));
+      batcher = new StepBatcher(gateway, this);
     }
     return batcher;
   }
 
-  private void submitRequest(StepOutbox outbox, WorkPriority priority) {
+  void submitRequest(StepOutbox outbox, WorkPriority priority) {
     gateway
         .router()
         .submitRequest(
@@ -364,53 +355,7 @@ final class CascadeLevel {
                     sendRequest(outbox, WorkClass.CASCADE, /* longPoll= */ false)));
   }
 
-  /**
-   * The steps that wait are polled in a further batch, which is not {@code paced}. A request that
-   * is refused or fails is repeated alone.
-   */
-  private void sendInBatch(int nodeId, StepOutbox outbox, WorkPriority priority, boolean paced) {
-    PartitionRequest.ApplySteps request = createRequest(outbox, /* longPoll= */ true, paced);
-    long timeoutMillis = BATCH_TIMEOUT_MILLIS + request.getExtraWaitMillis();
-    gateway
-        .router()
-        .sendInBatch(nodeId, outbox.partitionId, request, WorkClass.CASCADE, timeoutMillis)
-        .onComplete(
-            (response, _) ->
-                guard.runGuarded(
-                    () -> {
-                      switch (response == null ? null : response.orElse(null)) {
-                        case PartitionResponse.StepResults results ->
-                            handleResults(
-                                outbox,
-                                request,
-                                results,
-                                waiting ->
-                                    sendInBatch(nodeId, waiting, priority, /* paced= */ false));
-                        case PartitionResponse.SenderBehind refusal
-                            when refusal.minimumVersion() > request.catalogVersion() -> {
-                          advanceCatalogVersion(refusal);
-                          retrySteps(outbox);
-                        }
-                        case null, default -> {
-                          if (response != null && response.isEmpty()) {
-                            retryAfterPing(outbox);
-                          } else {
-                            submitRequest(outbox, priority);
-                          }
-                        }
-                      }
-                    }));
-  }
-
-  /** The requests of a batch would pass the sender's window a few at a time. */
-  private void retryAfterPing(StepOutbox outbox) {
-    gateway
-        .router()
-        .awaitLeader(outbox.partitionId, WorkClass.CASCADE)
-        .onComplete((_, _) -> guard.runGuarded(() -> retrySteps(outbox)));
-  }
-
-  private void retrySteps(StepOutbox outbox) {
+  void retrySteps(StepOutbox outbox) {
     openOutboxesByPartitionId.remove(outbox.partitionId, outbox);
     int index = 0;
     for (Step step : outbox.steps.build().decodeSteps()) {
@@ -433,8 +378,7 @@ final class CascadeLevel {
   }
 
   /** Closes {@code outbox}. */
-  private PartitionRequest.ApplySteps createRequest(
-      StepOutbox outbox, boolean longPoll, boolean paced) {
+  PartitionRequest.ApplySteps createRequest(StepOutbox outbox, boolean longPoll, boolean paced) {
     openOutboxesByPartitionId.remove(outbox.partitionId, outbox);
     return new PartitionRequest.ApplySteps(
         catalogVersion,
@@ -499,7 +443,8 @@ final class CascadeLevel {
     };
   }
 
-  private void handleResults(
+  /** {@code poller} receives the steps that wait for a lock or for their descendants. */
+  void handleResults(
       StepOutbox outbox,
       PartitionRequest.ApplySteps request,
       PartitionResponse.StepResults results,
