@@ -26,6 +26,8 @@ public final class MemoryBudget {
 
   static final double ADMISSION_SHARE = 0.75;
 
+  private static final int REGION_BYTES = 1 << 20;
+
   private record Waiter(MemoryReservation reservation, long byteCount, Runnable grantListener) {}
 
   private static final class PoolState {
@@ -87,6 +89,14 @@ public final class MemoryBudget {
    */
   public void requestYoungCollection() {
     youngCollector.run();
+  }
+
+  /**
+   * Returns the heap that an array of {@code byteCount} makes unusable. G1 gives one of half a
+   * region or more whole regions, which have 1 MiB in a small heap.
+   */
+  public static long estimateWastedBytes(long byteCount) {
+    return byteCount < REGION_BYTES / 2 ? 0 : Math.floorMod(-byteCount, REGION_BYTES);
   }
 
   public long getCapacityBytes() {

@@ -18,6 +18,7 @@ import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EncodedList;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
@@ -70,6 +71,7 @@ public final class PendingMutation {
   private @Nullable EntryKeyLoader entryKeyLoader;
   private boolean hasLoadedEntries;
   private long rowBytes;
+  private long wastedBytes;
   private long writtenBytes;
   private Mutation mutation;
 
@@ -202,17 +204,33 @@ public final class PendingMutation {
 
   /** Sets the value that the mutation replaces, in place of the one in storage. */
   void setBeforeImage(byte[] key, byte @Nullable [] value) {
-    rowBytes += getLength(value) - getLength(rowsByKey.put(key, value));
+    countRow(rowsByKey.put(key, value), -1);
+    countRow(value, 1);
+  }
+
+  private void countRow(byte @Nullable [] value, int sign) {
+    rowBytes += (long) sign * getLength(value);
+    wastedBytes += sign * MemoryBudget.estimateWastedBytes(getLength(value));
   }
 
   /** Forgets a row that the mutation will not change. */
   public void discardRow(byte[] key) {
-    rowBytes -= getLength(rowsByKey.remove(key));
+    countRow(rowsByKey.remove(key), -1);
+  }
+
+  /** Returns null if {@code key} has no before-image. */
+  public byte @Nullable [] findBeforeImage(byte[] key) {
+    return rowsByKey.get(key);
   }
 
   /** Returns the size of the before-image of {@code key}, or 0 if it has none. */
   public int getRowLength(byte[] key) {
     return getLength(rowsByKey.get(key));
+  }
+
+  /** Returns the heap that the before-images take beyond their size. */
+  public long getWastedBytes() {
+    return wastedBytes;
   }
 
   /** Returns the size of the before-images. */
@@ -244,9 +262,21 @@ public final class PendingMutation {
   /**
    * Ends the evaluation: adds what the change log needs, and counts the real size of the log entry.
    * Its memory must be reserved again before it is proposed.
+   *
+   * @param beforeImages those of all its writes, or null unless the caller has collected them
    */
-  public void completeMutation(long catalogVersion, List<RowEvent> events) {
-    addDetails(catalogVersion, events);
+  public void completeMutation(
+      long catalogVersion,
+      List<RowEvent> events,
+      @Nullable List<Mutation.BeforeImage> beforeImages) {
+    if (leadership.state.getChangeLog().needsRows()) {
+      mutation =
+          mutation.withDetails(
+              new Mutation.Details(
+                  catalogVersion,
+                  beforeImages != null ? beforeImages : listBeforeImages(),
+                  events));
+    }
     writtenBytes = Math.max(writtenBytes, mutation.estimateEncodedBytes() - UNRESERVED_KEY_BYTES);
   }
 
@@ -320,11 +350,8 @@ public final class PendingMutation {
     mutation = mutation.withDeletePages(allPages);
   }
 
-  /** Adds the before-images to the evaluated mutation, if a holder of the change log needs them. */
-  private void addDetails(long catalogVersion, List<RowEvent> events) {
-    if (!leadership.state.getChangeLog().needsRows()) {
-      return;
-    }
+  /** Returns the before-images of the evaluated mutation, for the change log. */
+  private List<Mutation.BeforeImage> listBeforeImages() {
     Set<byte[]> tombstoneKeys = KeyMap.createLookupSet();
     mutation.tombstones().forEach(tombstone -> tombstoneKeys.add(tombstone.rowKey()));
     var beforeImages = new ArrayList<Mutation.BeforeImage>(rowsByKey.size());
@@ -336,7 +363,7 @@ public final class PendingMutation {
                 write.key(), storedValue, tombstoneKeys.contains(write.key())));
       }
     }
-    mutation = mutation.withDetails(new Mutation.Details(catalogVersion, beforeImages, events));
+    return beforeImages;
   }
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */
@@ -445,6 +472,7 @@ public final class PendingMutation {
     entryKeyLoader = null;
     rowsByKey.clear();
     rowBytes = 0;
+    wastedBytes = 0;
     writtenBytes = 0;
   }
 

@@ -85,6 +85,29 @@ class CommitMemoryTest extends TwoClientTestBase {
     assertThat(countRows("files WHERE body IS NOT NULL")).isZero();
   }
 
+  /** The rows have 19 MB, and G1 gives each a region of 1 MiB. */
+  @Test
+  void rowsAboveHalfARegionCountAsWholeRegions() {
+    for (int id = 1; id <= 32; id++) {
+      client.query("INSERT INTO files VALUES (1, %d, repeat('x', 600000))".formatted(id));
+    }
+
+    assertThat(client.awaitResult("DELETE FROM files").getSqlState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    client.query("DELETE FROM files WHERE id <= 20");
+  }
+
+  @Test
+  void deleteOfStagedRowsHasOnlyTheirKeysInItsLogEntry() {
+    insertRows("files SELECT 1, id", 200);
+    recordMutations();
+
+    client.query("DELETE FROM files WHERE workspace_id = 1");
+
+    assertThat(maxMutationBytes).isLessThan(ROW_BYTES);
+    assertThat(countRows("files")).isZero();
+  }
+
   @Test
   void updateWithoutASlotDoesNotLogItsOldRows() {
     insertRows("files SELECT 1, id", 200);

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,29 @@ class HugeCommitTest extends TwoClientTestBase {
     assertThat(stagedPageCount).isPositive();
     assertThat(countRows("files")).isZero();
     assertUndoRestoresAllRows(sql.contains("workspaces") ? ROW_COUNT + 1 : ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM files", EXPANDED_DELETE_SQL})
+  void changeLogHasTheBeforeImageOfEachRow(String sql) {
+    client.query("SELECT pg_create_logical_replication_slot('idle', 'pgoutput')");
+    var imageCounts = new ArrayList<Integer>();
+    cluster.addEffectListener(
+        effect -> {
+          Mutation mutation =
+              switch (effect) {
+                case Effect.Commit commit -> commit.mutation();
+                case Effect.Prepare prepare -> prepare.content().readMutation();
+                default -> Mutation.createEmpty();
+              };
+          if (mutation.writes().size() >= ROW_COUNT) {
+            imageCounts.add(mutation.details().beforeImages().size());
+          }
+        });
+
+    client.query(sql);
+
+    assertThat(imageCounts).containsOnly(sql.contains("workspaces") ? ROW_COUNT + 1 : ROW_COUNT);
   }
 
   @Test

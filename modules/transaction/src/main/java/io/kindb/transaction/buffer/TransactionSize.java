@@ -9,6 +9,7 @@ import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.MemoryUse;
@@ -115,7 +116,9 @@ public final class TransactionSize {
       return 0;
     }
     long countedBytes = HEAP_BYTES_PER_ROW + (payload == null ? 0 : payload.length);
-    return Math.max(0, HeapSizes.estimateRowBytes(row.values()) - countedBytes);
+    long rowBytes = HeapSizes.estimateRowBytes(row.values());
+    long wastedBytes = payload == null ? MemoryBudget.estimateWastedBytes(rowBytes) : 0;
+    return Math.max(0, rowBytes + wastedBytes - countedBytes);
   }
 
   /**

@@ -211,7 +211,8 @@ final class StepBatch {
         failure.step.run.setFailure(failure.exception);
       }
     }
-    pending.completeMutation(firstRequest.catalogVersion(), /* events= */ List.of());
+    pending.completeMutation(
+        firstRequest.catalogVersion(), /* events= */ List.of(), /* beforeImages= */ null);
     if (pending.hasMisses() || !pending.tryReserveMemory()) {
       steps.forEach(RowStep::resetResult);
       evaluateAfter(

@@ -52,8 +52,12 @@ final class CommitMemory {
     boolean commitsAlone = participantCount == 1;
     // The node also follows other partitions of the transaction.
     long heapBytes = pending.computeHeapBytes() + (commitsAlone ? 0 : pending.getWrittenBytes());
-    // Without copies in the entry, nothing else would cover what the heap wastes around wide rows.
-    heapBytes += pending.hasStagedRows ? pending.getRowBytes() : 0;
+    // The node's own clients may hold as many rows again, until their deletes are refused.
+    if (request.deleteIntent() != null
+        && !deletesTree
+        && pending.getRowBytes() >= DeleteStager.MIN_ROW_BYTES) {
+      heapBytes += pending.getRowBytes() + 2 * pending.getWastedBytes();
+    }
     if (heapBytes * participantCount < MIN_COUNTED_BYTES) {
       return commitsAlone && !pending.tryReserveMemory() ? new Evaluation.NeedsMemory() : null;
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeleteStager {
   /** A prepare that has read less logs the rows in its own entry. */
-  private static final long MIN_ROW_BYTES = 2 << 20;
+  static final long MIN_ROW_BYTES = 2 << 20;
 
   private static final long BATCH_BYTES = 1 << 20;
 

@@ -2,6 +2,7 @@ package io.kindb.partition.leader.commit;
 
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.Mutation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class EvaluationProgress {
 
   /** The keys of the {@link Write.DeleteRow}s among the counted writes. */
   final List<byte[]> deletedKeys = new ArrayList<>(0);
+
+  /** Those of the counted writes, or null unless the change log needs them as they are. */
+  @Nullable List<Mutation.BeforeImage> beforeImages;
 
   @Nullable DeleteStager stager;
   DeleteEvaluator.@Nullable SlicedDeletes slicedDeletes;

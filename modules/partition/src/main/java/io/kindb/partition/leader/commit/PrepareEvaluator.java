@@ -172,10 +172,17 @@ final class PrepareEvaluator {
     int deleteCopyCount = leadership.countLoggedCopies(/* deletesRow= */ !pending.hasStagedRows);
     int updateCopyCount = leadership.countLoggedCopies(/* deletesRow= */ false);
     int endIndex = progress.takeItems(progress.countedWriteCount, request.writes().size());
+    if (progress.countedWriteCount == 0) {
+      boolean collectsImages = progress.isSliced && leadership.state.getChangeLog().needsRows();
+      progress.beforeImages = collectsImages ? new ArrayList<>() : null;
+    }
     while (progress.countedWriteCount < endIndex) {
       Write write = request.writes().get(progress.countedWriteCount++);
       if (write instanceof Write.DeleteRow(byte[] key)) {
         progress.deletedKeys.add(key);
+      }
+      if (progress.beforeImages != null) {
+        progress.beforeImages = addBeforeImage(progress.beforeImages, write, pending);
       }
       pending.addWrittenBytes(
           switch (write) {
@@ -193,6 +200,22 @@ final class PrepareEvaluator {
           });
     }
     return endIndex == request.writes().size();
+  }
+
+  /** Returns {@code images}, or null if the evaluation will replace {@code write} with others. */
+  private static @Nullable List<Mutation.BeforeImage> addBeforeImage(
+      List<Mutation.BeforeImage> images, Write write, PendingMutation pending) {
+    return switch (write) {
+      case Write.DeleteRow _, Write.DeleteTreeRow _, Write.PatchRow _ -> null;
+      case Write.PutEntry _, Write.RemoveEntry _ -> images;
+      case Write.PutRow _, Write.RemoveRow _ -> {
+        byte[] storedValue = pending.findBeforeImage(write.key());
+        if (storedValue != null) {
+          images.add(new Mutation.BeforeImage(write.key(), storedValue, /* hasTombstone= */ false));
+        }
+        yield images;
+      }
+    };
   }
 
   private boolean isOverloaded(PartitionRequest.Prepare request) {
@@ -311,7 +334,7 @@ final class PrepareEvaluator {
     if (progress.stager != null) {
       pending.addDeletePages(List.of(progress.stager.createCommitPage()));
     }
-    pending.completeMutation(request.tag().version(), request.events());
+    pending.completeMutation(request.tag().version(), request.events(), progress.beforeImages);
     Evaluation shortage = memory.reserveMemory(request, progress.deletesTree, pending);
     if (shortage != null) {
       return shortage;
