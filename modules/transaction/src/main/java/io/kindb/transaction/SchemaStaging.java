@@ -98,6 +98,12 @@ public interface SchemaStaging {
   Promise<Unit> lockForDdl(
       Set<Integer> alteredTableIds, boolean isAdditive, Catalog view, StatementSettings settings);
 
+  /**
+   * Fails with the {@code failure} of a DDL statement. If an online backfill may have caused it,
+   * the next backfill of that table locks it.
+   */
+  Promise<Unit> handleDdlFailure(RuntimeException failure);
+
   /** Returns whether all altered tables must stay locked until the transaction ends. */
   boolean locksAlteredTables();
 

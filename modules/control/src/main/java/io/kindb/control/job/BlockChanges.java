@@ -193,7 +193,8 @@ final class BlockChanges implements StagedChanges, MigrationJob {
         .lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), stage.getView(), settings)
         .map(_ -> unlocked.listLockedTableIds().equals(history.getLast().listLockedTableIds()))
         .map(isCurrent -> isCurrent ? stage : new StatementStage(history.getLast(), change))
-        .then(current -> applyStage(current, settings, cancellation));
+        .then(current -> applyStage(current, settings, cancellation))
+        .recover(staging::handleDdlFailure);
   }
 
   private Promise<Unit> applyStage(

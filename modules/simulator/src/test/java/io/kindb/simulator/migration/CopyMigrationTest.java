@@ -200,6 +200,8 @@ class CopyMigrationTest {
       simulation.await(backfill).requireSuccess();
       migration.awaitResult("ALTER TABLE items DROP value; ALTER TABLE items RENAME copy TO value");
       migration.awaitResult("COMMIT");
+      // Without a later column, the next backfill would be a retry, which locks its table.
+      migration.query("ALTER TABLE items ADD unused int; ALTER TABLE items DROP unused");
 
       assertThat(other.query("SELECT value FROM items WHERE " + condition))
           .as("round=%d", round)

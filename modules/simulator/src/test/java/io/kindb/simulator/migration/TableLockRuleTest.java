@@ -140,6 +140,8 @@ class TableLockRuleTest extends TwoClientTestBase {
       otherClient.query(write);
       assertLockIsTooLate(ending);
       client.query("ROLLBACK");
+      // Without a later column, the next backfill would be a retry, which locks its table.
+      client.query("ALTER TABLE tasks ADD unused int; ALTER TABLE tasks DROP unused");
     }
     client.query(BEGIN + FIRST_BACKFILL);
     otherClient.query("INSERT INTO projects VALUES (10)");
@@ -387,10 +389,55 @@ class TableLockRuleTest extends TwoClientTestBase {
 
     assertThat(client.awaitResult(INSERT_VERSION).getSqlState())
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
 
-    // The claim of the writers ends with the block.
+  @Test
+  void claimOfTheWritersEndsWithTheBlock() {
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query(INSERT_DEPENDENT_TASK);
     client.query("ROLLBACK");
+
     client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION);
+    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        INSERT_VERSION,
+        SECOND_BACKFILL,
+        "ALTER TABLE tasks ALTER first SET DEFAULT 0",
+        "ALTER TABLE tasks ALTER first SET NOT NULL",
+        "ALTER TABLE tasks ADD CHECK (first IS NOT NULL)",
+        "ALTER TABLE tasks DROP project_id"
+      })
+  void retryOfABlockThatConcurrentWritesHaveFailedLocksItsTable(String laterStatement) {
+    client.query("INSERT INTO versions VALUES (1)");
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query(INSERT_DEPENDENT_TASK);
+    assertThat(client.awaitResult(laterStatement).error()).isNotNull();
+    client.query("ROLLBACK");
+
+    otherClient.query(BEGIN + FIRST_BACKFILL);
+    client.query("SET lock_timeout = '1s'");
+    assertThat(client.awaitResult(UPDATE).getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    otherClient.query(laterStatement + "; COMMIT");
+
+    // The next migration is online again.
+    client.query("BEGIN; ALTER TABLE tasks ADD third int; UPDATE tasks SET third = 1");
+    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
+  }
+
+  @Test
+  void retryOfASlowBlockStaysOnline() {
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query(UPDATE);
+    simulation.runFor(31_000);
+    assertThat(client.awaitResult(SECOND_BACKFILL).getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    client.query("ROLLBACK");
+
+    client.query(BEGIN + FIRST_BACKFILL);
     assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
   }
 

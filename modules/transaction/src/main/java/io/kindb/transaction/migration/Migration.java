@@ -154,6 +154,11 @@ public final class Migration implements SchemaStaging {
   }
 
   @Override
+  public Promise<Unit> handleDdlFailure(RuntimeException failure) {
+    return getLockRule().handleDdlFailure(failure);
+  }
+
+  @Override
   public boolean locksAlteredTables() {
     return getLockRule().isLocking();
   }

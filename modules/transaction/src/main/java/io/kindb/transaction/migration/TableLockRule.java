@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>So does the update of a table without foreign keys, such as that of a tool's version table.
  * </ul>
  *
+ * <p>A backfill is not online if concurrent writes have failed its last attempt ({@link
+ * BackfillRetries}).
+ *
  * <p>Invariant: the block sees all or none of each transaction that uses an altered table.
  *
  * <p>Transitions: NO_ACCESS to ONLINE (the backfill) or to LOCKING; ONLINE to LOCKING. No rollback
@@ -54,11 +57,15 @@ final class TableLockRule {
     LOCKING
   }
 
+  /** A block that has been online for longer is too slow to lock its tables on its next attempt. */
+  private static final long MAX_RETRIED_BLOCK_MILLIS = 30_000;
+
   private final TransactionState state;
   private final MigrationJob job;
   private final CopySources sources;
   private final BackfillColumns backfillColumns;
   private final BackfillTimestamps timestamps;
+  private final BackfillRetries retries;
 
   /** The tables that were locked instead of the altered ones. That lock has altered them too. */
   private final Set<Integer> readLockedTableIds = new TreeSet<>();
@@ -68,12 +75,15 @@ final class TableLockRule {
   /** The target of the online backfill, as other sessions have it. */
   private @Nullable Table backfilledTable;
 
+  private long backfillStartMillis;
+
   TableLockRule(TransactionState state, MigrationJob job) {
     this.state = state;
     this.job = job;
     sources = new CopySources(state);
     backfillColumns = new BackfillColumns(state);
     timestamps = new BackfillTimestamps(state, job, sources.getBackfillStamp());
+    retries = new BackfillRetries(state.getGateway());
   }
 
   Set<Integer> getTimestampedTableIds() {
@@ -180,7 +190,9 @@ final class TableLockRule {
             .filter(table -> table.id() == tableId)
             .findAny()
             .orElseThrow();
-    return tryClaimForBackfill(update)
+    return retries
+        .isRetry(backfilledTable)
+        .then(isRetry -> isRetry ? Promise.of(false) : tryClaimForBackfill(update))
         .then(
             isClaimed -> {
               if (!isClaimed) {
@@ -188,6 +200,7 @@ final class TableLockRule {
                     .map(_ -> backfill);
               }
               phase = Phase.ONLINE;
+              backfillStartMillis = state.getGateway().loop().getMonotonicMillis();
               return Promise.of(rows -> runOnline(backfill, tableId, readTableIds, rows));
             });
   }
@@ -286,9 +299,35 @@ final class TableLockRule {
     return job.lockTables(tableIds, settings)
         .then(
             _ -> {
+              boolean wasOnline = phase == Phase.ONLINE;
               phase = Phase.LOCKING;
-              return sources.verifySnapshot(settings.cancellation());
+              return Promise.start(() -> sources.verifySnapshot(settings.cancellation()))
+                  .recover(
+                      failure ->
+                          wasOnline && isSerializationFailure(failure)
+                              ? failOnlineBlock(failure)
+                              : Promise.failed(failure));
             });
+  }
+
+  /** See {@link SchemaStaging#handleDdlFailure}. */
+  Promise<Unit> handleDdlFailure(RuntimeException failure) {
+    // A write that the backfill has missed may be what violates the new constraint.
+    return phase == Phase.ONLINE
+            && failure instanceof SqlException error
+            && error.getSqlState().getCode().startsWith("23")
+        ? failOnlineBlock(failure)
+        : Promise.failed(failure);
+  }
+
+  /** Fails with {@code failure}, which a lock before the backfill may have prevented. */
+  private Promise<Unit> failOnlineBlock(RuntimeException failure) {
+    long onlineMillis = state.getGateway().loop().getMonotonicMillis() - backfillStartMillis;
+    return onlineMillis > MAX_RETRIED_BLOCK_MILLIS
+        ? Promise.failed(failure)
+        : retries
+            .recordFailure(requireNonNull(backfilledTable))
+            .handle(_ -> Promise.failed(failure), _ -> Promise.failed(failure));
   }
 
   private static boolean isSerializationFailure(RuntimeException failure) {
