@@ -155,6 +155,24 @@ class BackfillTimestampTest extends TwoClientTestBase {
     assertThat(countRows("tasks WHERE id = 1 AND hours = 1")).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT updated_at FROM tasks WHERE id = 1 FOR UPDATE",
+        "SELECT updated_at FROM tasks WHERE id = 1 FOR SHARE",
+        "SELECT FROM tasks WHERE id = 1 FOR UPDATE; SELECT updated_at FROM tasks WHERE id = 1"
+      })
+  void timestampOfALockedRowDoesNotChange(String lockingRead) {
+    client.query(BACKFILL);
+    Promise<SqlResult> firstRead = otherClient.execute("BEGIN;" + lockingRead);
+    simulation.runFor(500);
+    client.query("COMMIT");
+
+    assertThat(simulation.await(firstRead).requireSuccess().rows().getLast())
+        .isEqualTo(otherClient.query("SELECT updated_at FROM tasks WHERE id = 1").getFirst());
+    otherClient.query("COMMIT");
+  }
+
   @Test
   void concurrentUndoKeepsTheTimestamps() {
     client.query(

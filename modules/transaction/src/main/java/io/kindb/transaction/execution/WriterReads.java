@@ -61,7 +61,9 @@ final class WriterReads {
         tables.stream()
             .filter(
                 table ->
-                    buffered.contains(table) || (!tableIds.isEmpty() && attempt.writesTable(table)))
+                    buffered.contains(table)
+                        || (!tableIds.isEmpty() && attempt.writesTable(table))
+                        || readsLockedTimestamps(table, tableIds))
             .toList();
     return claimTables(buffered, earlierTableIds)
         .then(
@@ -81,6 +83,13 @@ final class WriterReads {
               }
               return Unit.VALUE;
             });
+  }
+
+  /** The block's commit would change the timestamps of a row that this transaction has locked. */
+  private boolean readsLockedTimestamps(TableSchema table, IntSet readTableIds) {
+    return readTableIds.contains(TableClaims.getTimestampsId(table.getId()))
+        && state.holdsLocks()
+        && state.getLocks().excludesWriters(table.getId());
   }
 
   private Promise<Boolean> claimTables(List<TableSchema> writtenTables, IntSet readTableIds) {
