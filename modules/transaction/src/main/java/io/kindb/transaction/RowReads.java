@@ -94,4 +94,7 @@ public interface RowReads {
    * assigns.
    */
   void recordTimestampReads(Set<Integer> tableIds);
+
+  /** The same for an undo, which has read rows of {@code tableId} by other means. */
+  void recordRestoredTimestamps(int tableId);
 }

@@ -141,6 +141,7 @@ class BackfillTimestampTest extends TwoClientTestBase {
       strings = {
         "UPDATE tasks SET hours = 0 WHERE id = 1 AND updated_at = '1999-01-01'",
         "DELETE FROM tasks WHERE updated_at = '1999-01-01' AND id = 1",
+        "BEGIN; INSERT INTO tasks (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET hours = 0 WHERE tasks.updated_at = '1999-01-01'; COMMIT",
         "UPDATE tasks SET hours = 0 WHERE id = 1 AND tasks::text LIKE '%1999-01-01%'",
         "UPDATE tasks SET hours = 0 WHERE id IN (SELECT id FROM tasks JOIN (VALUES (1, timestamptz '1999-01-01')) v (id, updated_at) USING (id, updated_at))",
         "INSERT INTO tasks (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET hours = 0 WHERE tasks.updated_at = '1999-01-01'"
@@ -171,6 +172,39 @@ class BackfillTimestampTest extends TwoClientTestBase {
     assertThat(simulation.await(firstRead).requireSuccess().rows().getLast())
         .isEqualTo(otherClient.query("SELECT updated_at FROM tasks WHERE id = 1").getFirst());
     otherClient.query("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO tasks (id, updated_at) VALUES (0, now()) RETURNING updated_at = now()",
+        "UPDATE tasks SET hours = 0 WHERE id = 1; SELECT updated_at = now() FROM tasks WHERE id = 1"
+      })
+  void readOfOwnTimestampsDoesNotWait(String write) {
+    client.query(BACKFILL);
+
+    assertThat(otherClient.query("BEGIN;" + write).getLast()).containsExactly(true);
+    assertThat(
+            otherClient
+                .awaitResult("SELECT updated_at FROM tasks WHERE id IN (0, 1, 2)")
+                .getSqlState())
+        .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    otherClient.query("ROLLBACK");
+  }
+
+  @Test
+  void concurrentUndoOfABackfilledRowKeepsItsTimestamp() {
+    client.query(BACKFILL);
+    otherClient.query("DELETE FROM tasks WHERE id = 1");
+    Object deleteId =
+        otherClient.query("SELECT delete_id FROM kindb.deletes").getFirst().getFirst();
+    Promise<SqlResult> undo =
+        otherClient.execute("SELECT kindb.undo_delete('%s', true)".formatted(deleteId));
+    simulation.runFor(500);
+    client.query("COMMIT");
+    simulation.await(undo).requireSuccess();
+
+    assertTouchedRows(300);
   }
 
   @Test

@@ -55,6 +55,9 @@ final class StatementReads implements RowReads {
   /** Whether the body has read rows other than for ON CONFLICT, which the commit verifies. */
   private boolean hasQueried;
 
+  /** Counts the reads, except the lookups that have found only the transaction's own rows. */
+  private int storedReadCount;
+
   /** The tables of {@link #expandEarlierCascades}. */
   private Set<Integer> expandedTableIds;
 
@@ -109,7 +112,15 @@ final class StatementReads implements RowReads {
       rowKeys.add(
           key == null || key.length > Keys.HEADER_LENGTH + Keys.MAX_COLUMNS_LENGTH ? null : key);
     }
-    return prepareRead(table).then(_ -> lookup.apply(rowKeys));
+    Promise<List<@Nullable Row>> rows = prepareRead(table).then(_ -> lookup.apply(rowKeys));
+    return timestampTableIds.isEmpty() ? rows : rows.map(this::discountOwnRows);
+  }
+
+  private List<@Nullable Row> discountOwnRows(List<@Nullable Row> rows) {
+    if (rows.stream().allMatch(row -> row != null && row.version() == 0)) {
+      storedReadCount--;
+    }
+    return rows;
   }
 
   @Override
@@ -252,6 +263,7 @@ final class StatementReads implements RowReads {
         && !(targetSnapshot.canRead(table, index) && targetSnapshot.hasColumns(unlockedColumns))) {
       return Promise.failed(keys.restartWithGlobalTimestamp());
     }
+    storedReadCount++;
     if (!readTables.contains(table)) {
       readTables.add(table);
     }
@@ -315,8 +327,15 @@ final class StatementReads implements RowReads {
                 .collect(Collectors.toSet());
   }
 
+  @Override
+  public void recordRestoredTimestamps(int tableId) {
+    recordTimestampReads(Set.of(tableId));
+    storedReadCount++;
+  }
+
+  /** The rows that the transaction has written have its own timestamps, and not a backfill's. */
   Set<Integer> getTimestampTableIds() {
-    return timestampTableIds;
+    return storedReadCount == 0 ? Set.of() : timestampTableIds;
   }
 
   List<TableSchema> getReadTables() {
