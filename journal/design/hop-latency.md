@@ -11,7 +11,7 @@ Before the last run, on 18 machines: how often is forwarding suspended on real h
 ## Method
 
 A temporary build changed its parameters every 3 or 4 s, in shuffled rounds and at the same instant on all nodes. The first second of each window is discarded. It timed every frame, hand-off, sync and call, so the figures are means of all of them, and no sampled traces.
-Servers had four cores and three loops, and held 1.5 to 5 million rows, without moves or DDL. The runs used 127 core-hours. The generators of clusters C and D reported no wrong answer at the fixed rate. Saturated traffic was cut off without a verdict, and the final rows were not compared.
+Servers had four cores and three loops, and held 1.5 to 5 million rows, without moves or DDL. The runs used 127 core-hours. The generators reported no wrong answer at the fixed rates. Saturated traffic was cut off without a verdict, and the final rows were not compared.
 
 | Cluster | Servers; generators | Withheld cores of a server | Bare round trip under the mix, p50 | p50; p99 of all requests before any change, ms |
 |---|---|--:|--:|---|
@@ -55,15 +55,15 @@ The p50 of all requests on A, in ms, as the median of two to four windows.
 | Loop 0 owns all shared connections, without waits or relays; each loop a third, likewise | 9.4; 10.3 | 0.85; 0.53, against 0.97; 0.76 |
 
 - **A wrong guess: unpinning.** It raises the run-queue time by a third. The guest kernel is configured to pack threads onto few CPUs.
-- **A wrong guess: hand-offs.** Running the other loop's turn removed a fifth of the wake-ups and up to half of a hand-off's delay, on every cluster, and no latency. It needs a lock around each loop, so it was dropped.
-- **One owner** gained 9% on A, but lost 9% on B, was equal on C, and lowered the saturated rate by 7% on B. It was dropped.
+- **A wrong guess: hand-offs.** Running the other loop's turn removed a fifth of the wake-ups and up to half of a hand-off's delay, on A and B, and no latency. It needs a lock around each loop, so it was dropped.
+- **One owner** gained 9% on A, but lost 7% on B, was equal on C, and lowered the saturated rate by 7% on B. It was dropped.
 - **One loop**, pinned, on D: 0.58 cores instead of 0.84, a run queue of 0.09 instead of 0.65, and a p50 of 10.0 instead of 12.3. It ran later, and at equal withheld time the gain is about 10%. Two loops had 14.0, on worse hosts.
   One loop's saturated rate was not measured, and three need 1.3 cores at that rate, so the default stays. Running the loops on one thread while the load is low is the next thing to try.
 - **Workers on all CPUs** cost 4 to 9% on B. So they still leave the spare CPU only under a backlog, which now includes their run-queue time. That gain is not measured.
 
 ## Frames
 
-| Variant, on A at 50,000 requests/s. The first four are not pinned | Frames/s of a node | Bare round trip | p50, ms |
+| Variant, on A at 50,000 requests/s. The first four are not pinned, and run idle loops' turns | Frames/s of a node | Bare round trip | p50, ms |
 |---|--:|--:|--:|
 | The controller | 8,100 | 2.0 | 12.4 |
 | No waits, no relays | 9,400 | 2.2 | 11.4 |
@@ -81,7 +81,7 @@ no standbys, unpaced syncs, a pause of 350 µs between turns, and a poll timer o
 | No relay while direct links have frequent messages | Measured with relays off. On A, a statement's mean fell from 20.7 to 18.7 ms at 130,000 requests/s. At 170,000 to 190,000 it fell from 31 to 21, in windows with a tenth less traffic. Saturated on C, with a similar rule: 24% fewer messages, calls 5% faster, and the same rate |
 | `TCP_QUICKACK` is cleared after a slow response | Saturated on C: 3.3 packets a request instead of 3.7, and 170,000 requests/s instead of 161,000, with ranges that overlap. An earlier entry had rejected it for fast responses, where it saves little |
 | Idle time before a load counts as no pause | Simulated, a step from idle to an overload, three seeds: the p99 of updates from 250 to 450 ms after it was 52, 48 and 43 ms, and is 38, 37 and 42 |
-| The estimate falls faster once the delay has halved | The same: the p50 of reads in that period fell from 14.2, 13.6 and 14.6 ms to 12.7, 12.8 and 13.8. With both, the p99 of reads in `PacketCountTest` fell from 21 to 16 ms. Neither ran by itself on machines |
+| The estimate falls faster once the delay has halved | The same: the p50 of reads in that period fell from 14.2, 13.6 and 14.6 ms to 12.7, 12.8 and 13.8. With all kept changes, the p99 of reads in `PacketCountTest` fell from 21 to 16 ms. Neither ran by itself on machines |
 | [Forwarding resumes, and routes are refreshed](outdated-routes.md) | See there |
 
 A threshold of a third instead of a half recovers faster still, but then sends 5.03 frames a request where `PacketCountTest` allows 5. That test's steady state has 5.25, so its bound holds only during the recovery.
