@@ -15,6 +15,7 @@ import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +39,11 @@ final class CommitLocks {
   /** Fills {@link #locks}. It completes at once unless they are many. */
   Promise<Unit> collectLocks(EventLoop loop, @Nullable RowLockHolder holder) {
     if (holder == null) {
-      return Slices.forEach(loop, request.conditions(), this::addCondition);
+      return runPass(loop, request.conditions(), this::addCondition);
     }
     List<LockRequest> heldLocks = holder.listGrantedLocks();
     Map<byte[], Integer> indexesByKey = KeyMap.createLookupMap(unheldModes.length);
-    return Slices.forEach(
+    return runPass(
             loop,
             request.conditions(),
             condition -> {
@@ -50,9 +51,16 @@ final class CommitLocks {
               addCondition(condition);
             })
         .then(
-            _ ->
-                Slices.forEach(
-                    loop, heldLocks, held -> addHeldLock(held, indexesByKey.get(held.key()))));
+            _ -> runPass(loop, heldLocks, held -> addHeldLock(held, indexesByKey.get(held.key()))));
+  }
+
+  /** A prepare that fits one turn keeps its order among the requests that arrived with it. */
+  private static <T> Promise<Unit> runPass(EventLoop loop, List<T> items, Consumer<T> action) {
+    if (items.size() > EvaluationProgress.MAX_TURN_ITEM_COUNT) {
+      return Slices.forEach(loop, items, action);
+    }
+    items.forEach(action);
+    return Promise.done();
   }
 
   /** Returns null if the condition needs no row lock, or the transaction holds one that does. */
