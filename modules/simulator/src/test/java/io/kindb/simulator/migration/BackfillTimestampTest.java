@@ -246,6 +246,18 @@ class BackfillTimestampTest extends TwoClientTestBase {
     assertThat(otherClient.awaitResult("UPDATE tasks SET hours = 0 WHERE id = 1").error()).isNull();
   }
 
+  @Test
+  @ExpectedFailure(
+      "the lock follows a write that the backfill has missed, so only a retry succeeds")
+  void firstAttemptDropsAColumnAfterAConcurrentWrite() {
+    client.query(BACKFILL);
+    Promise<SqlResult> write = otherClient.execute("INSERT INTO tasks (id) VALUES (0)");
+    simulation.runFor(100);
+
+    assertThat(client.awaitResult("ALTER TABLE tasks DROP hours; COMMIT").error()).isNull();
+    simulation.await(write).requireSuccess();
+  }
+
   /** A count is evaluated by the partitions, and a list of rows by the gateway. */
   private void assertTouchedRows(int expectedCount) {
     assertThat(countRowsOfOther(TOUCHED)).isEqualTo(expectedCount);
