@@ -107,25 +107,41 @@ class HugeCommitTest extends TwoClientTestBase {
     assertThat(session.query("SELECT delete_id FROM kindb.deletes")).isEmpty();
   }
 
-  /** The other participants would start their recovery after about a second. */
+  /** Staging takes four round trips, and the other participants start recovery after a second. */
   @Test
   void slowVoteIsNotAbortedByTheOtherParticipants() {
     int[] abortCount = {0};
     cluster.addEffectListener(
         effect ->
             abortCount[0] +=
-                effect instanceof Effect.Resolve resolve
-                        && resolve.commitTimestamp() == Resolve.ABORT
-                    ? 1
-                    : 0);
+                effect instanceof Effect.Resolve resolve && resolve.commitTimestamp() == Resolve.ABORT ? 1 : 0);
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
-      cluster.getMachine(nodeIndex).setMaxBlockingLatencyMicros(400_000);
+      simulation.getNetwork().setDistanceMicros(cluster.getMachine(nodeIndex), 200_000L * nodeIndex);
     }
 
-    client.query(EXPANDED_DELETE_SQL);
+    client.query(
+        """
+        BEGIN; DELETE FROM files WHERE workspace_id = 1;
+        INSERT INTO audit SELECT generate_series(1, 20); COMMIT""");
 
     assertThat(abortCount[0]).isZero();
     assertThat(countRows("audit")).isEqualTo(20);
+  }
+
+  @Test
+  void hugeParticipantVotesBeforeTheOthers() {
+    var keyCounts = new ArrayList<Integer>();
+    cluster.addEffectListener(
+        effect -> {
+          if (effect instanceof Effect.Prepare prepare) {
+            keyCounts.add(prepare.content().getKeyCount());
+          }
+        });
+
+    client.query(EXPANDED_DELETE_SQL);
+
+    assertThat(keyCounts.getFirst()).isGreaterThan(ROW_COUNT);
+    assertThat(keyCounts).anyMatch(keyCount -> keyCount < ROW_COUNT);
   }
 
   private void assertUndoRestoresAllRows(long deletedCount) {
