@@ -114,9 +114,14 @@ class HugeCommitTest extends TwoClientTestBase {
     cluster.addEffectListener(
         effect ->
             abortCount[0] +=
-                effect instanceof Effect.Resolve resolve && resolve.commitTimestamp() == Resolve.ABORT ? 1 : 0);
+                effect instanceof Effect.Resolve resolve
+                        && resolve.commitTimestamp() == Resolve.ABORT
+                    ? 1
+                    : 0);
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
-      simulation.getNetwork().setDistanceMicros(cluster.getMachine(nodeIndex), 200_000L * nodeIndex);
+      simulation
+          .getNetwork()
+          .setDistanceMicros(cluster.getMachine(nodeIndex), 200_000L * nodeIndex);
     }
 
     client.query(
