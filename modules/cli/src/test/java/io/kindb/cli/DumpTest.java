@@ -389,6 +389,57 @@ class DumpTest {
   }
 
   @Test
+  void dumpsACheckThatDependsOnTheIntervalStyleAsNotValid() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (a interval CONSTRAINT iso_style CHECK (a::text LIKE 'P%'), CONSTRAINT positive CHECK (a > '0'));
+        SET IntervalStyle = iso_8601;
+        INSERT INTO t VALUES ('1 day')""");
+
+    String dump = createDump();
+    restoreDump(dump);
+
+    assertThat(dump).contains("\nP1D\n");
+    assertThat(queryValue(CHECK_VALIDITY_QUERY)).isEqualTo("iso_style=false positive=true");
+  }
+
+  /** {@code released_rows} has a row that satisfied all checks of {@code t} in release 0.4.0. */
+  @Test
+  void dumpsSearchChecksThatRowsOfTheLastReleaseFailAsNotValid() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (p tsquery, q tsquery, body text, CONSTRAINT different CHECK (p <> q),
+          CONSTRAINT has_name CHECK (to_tsvector('simple', body) @@ 'ann'), CONSTRAINT present CHECK (p IS NOT NULL));
+        CREATE TABLE released_rows (p tsquery, q tsquery, body text);
+        INSERT INTO released_rows VALUES ('a', 'a:*', 'ann@one.org_bob@two.org')""");
+    var output = new StringWriter();
+
+    Dump.writeDump(() -> redirectReads(Connection.class, cluster.connect(0)), output, _ -> {});
+    restoreDump(output.toString());
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
+        .isEqualTo("different=false has_name=false present=true");
+  }
+
+  /**
+   * Returns a proxy of a connection or statement that reads {@code released_rows} for {@code t}.
+   */
+  private static <T> T redirectReads(Class<T> type, T target) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("executeQuery")) {
+            arguments[0] =
+                arguments[0].toString().replaceAll("FROM public\\.t$", "FROM public.released_rows");
+          }
+          Object result = invokeMethod(target, method, arguments);
+          return result instanceof Statement statement
+              ? redirectReads(Statement.class, statement)
+              : result;
+        };
+    return createProxy(type, handler);
+  }
+
+  @Test
   void omitsTheTablesOfAnImportThatFollows() throws Exception {
     String dump;
     try (var session = new SqlSession(cluster.connect(0))) {

@@ -81,10 +81,14 @@ final class DumpSnapshotReader {
     }
   }
 
-  /** Returns the query's first row, or nothing after a data exception (SQLSTATE class 22). */
+  /**
+   * Returns the query's first row under the {@code IntervalStyle} of a restore, or nothing after a
+   * data exception (SQLSTATE class 22).
+   */
   <T> Optional<T> tryQueryRow(String query, RowMapper<T> mapper) throws SQLException {
     var session = new SqlSession(connection);
     session.execute("SAVEPOINT attempt");
+    session.execute("SET LOCAL IntervalStyle = postgres");
     Optional<T> result = Optional.empty();
     try {
       result = Optional.of(queryRows(query, mapper).getFirst());
@@ -92,8 +96,8 @@ final class DumpSnapshotReader {
       if (!String.valueOf(exception.getSQLState()).startsWith("22")) {
         throw exception;
       }
-      session.execute("ROLLBACK TO attempt");
     }
+    session.execute("ROLLBACK TO attempt");
     session.execute("RELEASE attempt");
     return result;
   }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /**
  * Finds the validated CHECK constraints of tables and domains that a restore would find violated. A
  * row has satisfied them in the session of its write, but a restore runs in another, in UTC, and
- * later.
+ * later. Text search also gives some results that differ from those of release 0.4.0.
  */
 final class SessionDependentChecks {
   private static final String TABLE_CHECKS_QUERY =
@@ -32,8 +32,11 @@ final class SessionDependentChecks {
       SELECT concat('(SELECT ', quote_ident(attname), ' AS value FROM ', attrelid::regclass::text, ') AS domain_values')
       FROM pg_catalog.pg_attribute WHERE attnum > 0 AND atttypid =\s""";
 
-  private static final String ZONED_TYPES_QUERY =
-      "SELECT oid FROM pg_catalog.pg_type WHERE format_type(CASE typtype WHEN 'd' THEN typbasetype ELSE oid END, NULL) LIKE '% with time zone%'";
+  /** The types whose text or equality depends on the session or the release. */
+  private static final String UNSTABLE_TYPES_QUERY =
+      "SELECT oid FROM pg_catalog.pg_type WHERE format_type(CASE typtype WHEN 'd' THEN typbasetype ELSE oid END, NULL) ~ ' with time zone|^interval|^tsquery'";
+
+  private static final Pattern SEARCH_EXPRESSION = Pattern.compile("to_tsvector|tsquery|ts_rank");
 
   /** The form with one argument, which reads the current date. */
   private static final String CURRENT_AGE =
@@ -66,12 +69,12 @@ final class SessionDependentChecks {
    * each column whose domain has one.
    */
   static Set<Long> findViolatedOids(DumpSnapshotReader snapshot) throws SQLException {
-    Set<Long> zonedTypeOids =
-        Set.copyOf(snapshot.queryRows(ZONED_TYPES_QUERY, row -> row.getLong(1)));
+    Set<Long> unstableTypeOids =
+        Set.copyOf(snapshot.queryRows(UNSTABLE_TYPES_QUERY, row -> row.getLong(1)));
     Map<String, List<Check>> checksBySource =
         Stream.concat(
-                listTableChecks(snapshot, zonedTypeOids).stream(),
-                listDomainChecks(snapshot, zonedTypeOids).stream())
+                listTableChecks(snapshot, unstableTypeOids).stream(),
+                listDomainChecks(snapshot, unstableTypeOids).stream())
             .collect(Collectors.groupingBy(Check::source));
     var oids = new HashSet<Long>();
     for (List<Check> checks : checksBySource.values()) {
@@ -80,31 +83,33 @@ final class SessionDependentChecks {
     return oids;
   }
 
-  private static List<Check> listTableChecks(DumpSnapshotReader snapshot, Set<Long> zonedTypeOids)
-      throws SQLException {
-    var zonedColumns = new HashSet<ColumnId>();
+  private static List<Check> listTableChecks(
+      DumpSnapshotReader snapshot, Set<Long> unstableTypeOids) throws SQLException {
+    var unstableColumns = new HashSet<ColumnId>();
     snapshot.queryRows(
         "SELECT attrelid, attnum, atttypid FROM pg_catalog.pg_attribute WHERE attnum > 0",
-        row -> zonedTypeOids.contains(row.getLong(3)) && zonedColumns.add(ColumnId.readFrom(row)));
+        row ->
+            unstableTypeOids.contains(row.getLong(3))
+                && unstableColumns.add(ColumnId.readFrom(row)));
     var checks = new ArrayList<Check>();
     snapshot.queryRows(
         TABLE_CHECKS_QUERY,
         row -> {
           long tableOid = row.getLong(2);
-          boolean readsZonedColumn =
+          boolean readsUnstableColumn =
               row.getArray(5) != null
                   && Stream.of((Number[]) row.getArray(5).getArray())
                       .map(number -> new ColumnId(tableOid, number.intValue()))
-                      .anyMatch(zonedColumns::contains);
-          return dependsOnSession(row.getString(4), readsZonedColumn)
+                      .anyMatch(unstableColumns::contains);
+          return dependsOnSession(row.getString(4), readsUnstableColumn)
               && checks.add(new Check(row.getLong(1), row.getString(3), row.getString(4)));
         });
     return checks;
   }
 
   /** Returns each check once for each column of its domain. */
-  private static List<Check> listDomainChecks(DumpSnapshotReader snapshot, Set<Long> zonedTypeOids)
-      throws SQLException {
+  private static List<Check> listDomainChecks(
+      DumpSnapshotReader snapshot, Set<Long> unstableTypeOids) throws SQLException {
     Map<Long, List<DomainCheck>> checksByDomainOid =
         snapshot
             .queryRows(
@@ -113,7 +118,7 @@ final class SessionDependentChecks {
             .stream()
             .filter(
                 check ->
-                    dependsOnSession(check.expression, zonedTypeOids.contains(check.domainOid)))
+                    dependsOnSession(check.expression, unstableTypeOids.contains(check.domainOid)))
             .collect(Collectors.groupingBy(DomainCheck::domainOid));
     var checks = new ArrayList<Check>();
     for (var entry : checksByDomainOid.entrySet()) {
@@ -152,10 +157,11 @@ final class SessionDependentChecks {
   }
 
   /** A check that names a relation may not resolve in the dump's session. */
-  private static boolean dependsOnSession(String expression, boolean readsZonedColumn) {
+  private static boolean dependsOnSession(String expression, boolean readsUnstableColumn) {
     return !expression.contains("::regclass")
-        && (readsZonedColumn
+        && (readsUnstableColumn
             || TIME_EXPRESSION.matcher(expression).find()
+            || SEARCH_EXPRESSION.matcher(expression).find()
             || readsSessionValue(expression));
   }
 
