@@ -36,3 +36,31 @@ Found by reading the code: each pass read its partitions one after another. With
 |---|--:|
 | One partition at a time | 900 |
 | Up to 32 | 75 |
+
+## With 4,096 partitions
+
+On 48 machines, under the mix, an undo of 500,000 rows had not finished after 240 s. The goal is 60 s. Such a delete also records about 250,000 references, which it had cleared before it removed their rows.
+A batch of 2,048 rows reached about 3,000 partitions, and read its progress twice, its keys, and its parents, in rounds that yielded to the mix. All of that was serial.
+
+`RepairBenchmark undo` has 48 simulated nodes with round trips of 5 to 15 ms, here with a quarter of the rows. The simulator charges the gateway for frames, but not for its computation.
+
+| Variant | Undo, s | Frames, with the mix's | p99 of the gateway's reads, ms | Dry run, s |
+|---|--:|--:|--:|--:|
+| Before | 62.6 | 2,622,000 | 41 | 42.5 |
+| All changes | 6.4 | 458,000 | 29 | 8.2 |
+| With batches of 2,048 changes, and rounds of 32 partitions | 16.4 | 820,000 | 15 | 16.1 |
+| Reading keys and parents in every batch | 9.9 | 607,000 | 27 | 8.2 |
+| One batch at a time | 8.0 | 516,000 | 16 | 10.6 |
+| Without larger rounds of reads for more nodes | 7.4 | 481,000 | 27 | 16.7 |
+| Refilling a commit's window after each response, not when half is answered | 7.3 | 597,000 | 60 | 8.1 |
+
+@@UNDO@@
+
+On 48 machines with 44 million rows it took 36 s under the mix, in one run, and the mix's p99 rose from 155 to 185 ms.
+What stands in the way of more: one event loop spends about 10 µs on each change, with no peak in its profile. Running batches on other nodes was not built. It would have to send the skipped keys and the undecided changes along.
+
+### Finding the delete
+
+`kindb.deletes` asked 32 partitions at a time. It now asks eleven for each node, and a list of a few thousand deletes takes 0.2 s in the simulator instead of 3.4.
+That still sends every delete through one loop, and an hour at 2,000 deletes/s has seven million. So partitions apply a lower bound on `row_count` themselves. In `DeleteListTest` they then send fewer than ten summaries in place of 9,500.
+A bound below eight times the partition count, and other conditions, still read everything.
