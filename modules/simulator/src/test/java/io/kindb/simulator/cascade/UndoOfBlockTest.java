@@ -282,6 +282,20 @@ class UndoOfBlockTest extends UndoTestBase {
     assertThat(planAndUndo()).anyMatch(line -> line.contains(" 1 reference invoices"));
   }
 
+  @Test
+  void deleteIsListedBeforeTheDropOfItsTableIsPublished() {
+    client.query("INSERT INTO projects VALUES (3); INSERT INTO invoices VALUES (3, 3)");
+    client.query("BEGIN; DELETE FROM projects WHERE id = 3; DROP TABLE projects CASCADE");
+
+    var commit = client.execute("COMMIT");
+    while (!commit.isDone()) {
+      assertThat(otherClient.query("SELECT key FROM kindb.deletes WHERE key IS NOT NULL")).isEmpty();
+    }
+
+    commit.getValue().requireSuccess();
+    assertThat(countRows("kindb.deletes")).isOne();
+  }
+
   private void createBookmarks() {
     client.query(
         """

@@ -72,7 +72,8 @@ final class DeleteView {
         current = part;
         for (DeletePage.Root root : part.roots()) {
           Table table = findTable(root.tableId());
-          if (table != null) {
+          // A root has no key if its block has dropped the table, which this catalog may precede.
+          if (table != null && root.primaryKeyValues().length > 0) {
             addRow(part, table, root);
           }
         }
