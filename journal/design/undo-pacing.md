@@ -54,7 +54,15 @@ A batch of 2,048 rows reached about 3,000 partitions, and read its progress twic
 | Without larger rounds of reads for more nodes | 7.4 | 481,000 | 27 | 16.7 |
 | Refilling a commit's window after each response, not when half is answered | 7.3 | 597,000 | 60 | 8.1 |
 
-@@UNDO@@
+Three real nodes with 4,096 partitions shared four CPUs with the generator, at 1,000 requests/s. Old and new code ran alternately. The new one also had other changes, with which its deletes recorded 100,000 more references.
+
+| 500,000 rows | Before | After |
+|---|---|---|
+| Seconds | 57; 51; 50 | 24; 25; 29 |
+| CPU-s, with the mix's | 148; 130; 128 | 69; 73; 81 |
+| The mix's p99, ms. It is 12 to 23 without an undo | 81; 65; 69 | 134; 165; 442 |
+
+So three nodes pay for the large batches with their tail. Up to 512 partitions the batches are as before.
 
 On 48 machines with 44 million rows it took 36 s under the mix, in one run, and the mix's p99 rose from 155 to 185 ms.
 What stands in the way of more: one event loop spends about 10 µs on each change, with no peak in its profile. Running batches on other nodes was not built. It would have to send the skipped keys and the undecided changes along.
