@@ -27,6 +27,9 @@ They took 71 s. Locally the gateway's loop spent 0.35 µs on each row, to merge,
 Partitions already send equal rows once. They now also move the summands of otherwise equal rows into the first, so the others become equal. The result is still a list of rows, and so the aggregation, its groups and its filters are unchanged.
 A protocol of partial aggregates would also serve `min` and `max`, but needs a second form of every accumulator.
 
-@@SUMS@@
+| `count(*)` and two sums of 3.4 million rows on three local nodes: the fifth query of three alternating runs | Before | After |
+|---|---|---|
+| Seconds | 2.4; 2.1; 2.1 | 0.8; 0.8; 0.7 |
+| CPU-s of the gateway's loop, of which 0.3 to 0.5 are for its own partitions | 2.0; 1.8; 1.8 | 0.6; 0.8; 0.6 |
 
 What stands in the way: the gateway still adds a 0 for each row, and a round reads 128 partitions. Other aggregates and numeric columns still send every row.
