@@ -289,7 +289,8 @@ class UndoOfBlockTest extends UndoTestBase {
 
     var commit = client.execute("COMMIT");
     while (!commit.isDone()) {
-      assertThat(otherClient.query("SELECT key FROM kindb.deletes WHERE key IS NOT NULL")).isEmpty();
+      assertThat(otherClient.query("SELECT key FROM kindb.deletes WHERE key IS NOT NULL"))
+          .isEmpty();
     }
 
     commit.getValue().requireSuccess();
