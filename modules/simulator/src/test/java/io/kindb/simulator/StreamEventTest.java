@@ -200,6 +200,24 @@ class StreamEventTest extends SlotTestBase {
   }
 
   @Test
+  void temporaryKeyCanBeThatOfARowWhichWasJustDeleted() {
+    createSeats("UNIQUE (list_id)");
+    connection.query("ALTER PUBLICATION feed DROP TABLE lists, cards");
+    connection.query("INSERT INTO lists VALUES (3)");
+    for (int id = 10; id < 20; id++) {
+      connection.query("INSERT INTO seats VALUES (%d, 3, 3)".formatted(id));
+      connection.query("DELETE FROM seats WHERE id = " + id);
+      connection.query("UPDATE seats SET list_id = 3 - list_id");
+    }
+
+    assertThat(readAllChanges())
+        .filteredOn(change -> change.oldValue() != null && change.newValue() != null)
+        .map(change -> change.decodeNewRow().values()[1])
+        .hasSize(30)
+        .containsOnly(3L, 1L, 2L);
+  }
+
+  @Test
   void exchangeOfReferencesWithoutAFreeParentNeedsADeferredForeignKey() {
     createSeats("UNIQUE (list_id)");
     assertThat(executeForSqlState("UPDATE seats SET list_id = 3 - list_id")).isEqualTo("0A000");

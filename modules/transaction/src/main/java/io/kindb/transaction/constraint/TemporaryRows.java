@@ -11,7 +11,6 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
-import io.kindb.kvclient.read.KeyRange;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
@@ -30,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -354,19 +354,14 @@ final class TemporaryRows {
     }
     Row row = plan.put.row();
     List<byte[]> keys = listNewKeys(plan.table, plan.change.getOldRow(), row);
-    return Parallel.map(keys, key -> isStored(plan.table, key, Arrays.equals(key, row.key())))
+    return Parallel.map(keys, key -> readAbsenceCondition(plan.table, row, key))
         .map(
-            results -> {
-              if (results.contains(true)) {
+            conditions -> {
+              if (conditions.stream().anyMatch(Optional::isEmpty)) {
                 pending.add(plan);
                 return Unit.VALUE;
               }
-              for (byte[] key : keys) {
-                request.addCondition(
-                    Arrays.equals(key, row.key())
-                        ? new Condition.RowAbsent(key, LockMode.KEY_SHARE)
-                        : new Condition.NoEntries(key, List.of()));
-              }
+              conditions.forEach(condition -> request.addCondition(condition.orElseThrow()));
               for (Row parent : plan.parents) {
                 if (requiredParentKeys.add(parent.key())) {
                   request.addCondition(
@@ -378,16 +373,33 @@ final class TemporaryRows {
             });
   }
 
-  private Promise<Boolean> isStored(TableSchema table, byte[] key, boolean isPrimaryKey) {
-    return isPrimaryKey
-        ? scope
-            .keys()
-            .getRows(List.of(key))
-            .map(rows -> rows.getFirst().value() != null || rows.getFirst().tombstone())
-        : scope
-            .keys()
-            .readPage(KeyRange.forPrefix(key, table.getId()), 1)
-            .map(page -> !page.keys().isEmpty());
+  /** Yields the condition that keeps {@code key} of {@code row} free, unless another row has it. */
+  private Promise<Optional<Condition>> readAbsenceCondition(
+      TableSchema table, Row row, byte[] key) {
+    if (Arrays.equals(key, row.key())) {
+      return scope
+          .keys()
+          .getRows(List.of(key))
+          .map(
+              rows ->
+                  rows.getFirst().value() != null || rows.getFirst().tombstone()
+                      ? Optional.empty()
+                      : Optional.of(new Condition.RowAbsent(key, LockMode.KEY_SHARE)));
+    }
+    IndexSchema index =
+        table.getIndexes().stream()
+            .filter(candidate -> Arrays.equals(key, Edges.findEnforcedKey(candidate, row)))
+            .findFirst()
+            .orElseThrow();
+    // The entry of a deleted row stays for a while, and does not hold the key.
+    return scope
+        .createRowReader()
+        .matchPrefix(table, index, key)
+        .map(
+            matches ->
+                matches.isAbsent()
+                    ? Optional.of(new Condition.NoEntries(key, matches.getEntryKeys()))
+                    : Optional.empty());
   }
 
   /** Returns the keys of {@code row} that are checked at once, and that {@code previous} lacks. */
