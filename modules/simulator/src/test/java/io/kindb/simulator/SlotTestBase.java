@@ -41,11 +41,15 @@ abstract class SlotTestBase {
   }
 
   SlotReader openSlot(int nodeIndex, long startLsn) {
+    return openSlot(nodeIndex, "feed", startLsn);
+  }
+
+  SlotReader openSlot(int nodeIndex, String slotName, long startLsn) {
     return runOnNode(
         nodeIndex,
         slots ->
             slots.openSlot(
-                "feed",
+                slotName,
                 DatabaseEntry.DEFAULT.id(),
                 new ReplicationSlot.Owner(0, nodeIndex),
                 List.of("feed"),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.control.stream.LoggedTransaction;
 import io.kindb.control.stream.Lsns;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
@@ -305,6 +306,27 @@ class StreamOrderTest extends SlotTestBase {
         .containsExactly(
             List.of("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "UPDATE users 5"),
             List.of("INSERT users 6"));
+  }
+
+  /** Follows the rule by which a PostgreSQL subscriber passes a table to its main slot. */
+  @Test
+  void tableCopyEndsBeforeAJoinedTransaction() {
+    connection.query("SET kindb.stream_order = 'commit'");
+    connection.query("SELECT pg_create_logical_replication_slot('pg_1_sync_2_3', 'pgoutput')");
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 5");
+    finishCascade();
+    LoggedTransaction joined = readDecodedTransactions(1, openSlot(1)).getFirst().source();
+    long mainSlotLsn = joined.beginLsn() - 1;
+
+    DecodedTransaction lastCopied =
+        readDecodedTransactions(2, openSlot(2, "pg_1_sync_2_3", 0)).stream()
+            .dropWhile(transaction -> transaction.source().getEndLsn() < mainSlotLsn)
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(lastCopied.changes()).isEmpty();
+    assertThat(lastCopied.source().getEndLsn()).isEqualTo(joined.beginLsn());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.kindb.control.stream;
 
 import io.kindb.kvclient.read.PinnedSnapshot;
 import io.kindb.runtime.Tag;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ public record ReplicationSlot(
     @Nullable PinnedSnapshot snapshot) {
   public static final String PLUGIN_NAME = "pgoutput";
 
+  /** As PostgreSQL 14 and later name the slot of a table synchronization worker. */
+  private static final Pattern TABLE_COPY_NAME = Pattern.compile("pg_\\d+_sync_\\d+_\\d+");
+
   /** A slot only moves to a later state. */
   public enum State {
     @Tag(0)
@@ -43,6 +47,11 @@ public record ReplicationSlot(
 
   /** A session. Its process id alone may be reused. */
   public record Owner(int processId, long sessionStartMicros) {}
+
+  /** Returns whether a subscriber reads it only until one table has reached its main slot. */
+  boolean isTableCopy() {
+    return TABLE_COPY_NAME.matcher(name).matches();
+  }
 
   ReplicationSlot withState(State newState) {
     return new ReplicationSlot(

@@ -95,12 +95,7 @@ public final class SlotReader {
                   decoded,
                   decoder.takeEarlyReleaseFlag(),
                   decoder.mayHaveOrphans(),
-                  part -> {
-                    if (!part.isContinued()) {
-                      decodedLsn = part.source().getEndLsn();
-                    }
-                    return consumer.apply(part);
-                  });
+                  part -> passPart(part, consumer));
             })
         .map(
             unit -> {
@@ -110,6 +105,30 @@ public final class SlotReader {
               }
               return unit;
             });
+  }
+
+  private Promise<Unit> passPart(
+      DecodedTransaction part, Function<DecodedTransaction, Promise<Unit>> consumer) {
+    if (!part.isContinued()) {
+      decodedLsn = part.source().getEndLsn();
+    }
+    return acquired.isTableCopy()
+        ? consumer.apply(createEmptyPredecessor(part.source())).then(_ -> consumer.apply(part))
+        : consumer.apply(part);
+  }
+
+  /**
+   * A table's copy ends with its first commit at or above the position of the main slot, which then
+   * supplies all later commits. That commit must have no changes, since the main slot may send them
+   * in a {@link JoinedTransaction} with a later commit.
+   */
+  private static DecodedTransaction createEmptyPredecessor(LoggedTransaction next) {
+    long lsn = next.beginLsn() - 1;
+    return new DecodedTransaction(
+        new LoggedTransaction(next.timestamp(), lsn, lsn, List.of()),
+        List.of(),
+        List.of(),
+        /* isContinued= */ false);
   }
 
   private long recordPosition() {
