@@ -13,6 +13,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -176,6 +177,22 @@ class RetainedStateTest extends PartitionTestBase {
     pinTimestamp(timestamp);
 
     assertThat(readValue(getParentKey(4), PINNED)).isEqualTo(0L);
+  }
+
+  @Test
+  @ExpectedFailure("a handover has the removed range, but no retained state")
+  void retainedStateFollowsALeadershipTransfer() {
+    long timestamp = closeBarrier(openBarrier());
+    commit(deleteRow(getParentKey(1)));
+    partition.beginTransfer();
+    partition.finishTransfer();
+    partition.applyLog();
+
+    pinTimestamp(timestamp);
+
+    List<byte[]> keys = List.of(createChild(CHILD_COUNT - 1, 1).key());
+    assertThat(partition.call(new PartitionRequest.GetRows(TAG, PINNED, keys)))
+        .isInstanceOf(PartitionResponse.Rows.class);
   }
 
   @Test

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,6 +59,18 @@ class YoungSnapshotTest extends TwoClientTestBase {
     simulation.runFor(5_000);
     assertThat(otherClient.query(SUM_SQL)).isEqualTo(expectedRows);
     assertThat(cursorClient.query("FETCH ALL ids")).hasSize(rowCount);
+  }
+
+  @Test
+  @ExpectedFailure("the next statement is planned for the table's new storage")
+  void transactionOutlastsATruncate() {
+    createItems("id");
+    client.query("INSERT INTO items VALUES (1, 1, 'x')");
+    otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; " + SUM_SQL);
+    client.execute("TRUNCATE items");
+    simulation.runFor(2_000);
+
+    assertThat(otherClient.awaitResult(SUM_SQL).rows()).hasToString("[[1, 1]]");
   }
 
   private void createItems(String primaryKey) {
