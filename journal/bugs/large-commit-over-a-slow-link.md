@@ -8,4 +8,6 @@
 
 **No fix was attempted.** It needs fragments for all large messages, as snapshots have, or timeouts that follow a link's progress. Either changes failure detection for every request.
 
+**The limit.** With five seeds each, that insert succeeded once at 8 Mbit/s, and always at 16, 32, 50 and 100 Mbit/s. The manual states it under degraded nodes.
+
 **Test.** `SlowLinkCommitTest.largeCommitSucceeds` is expected to fail.

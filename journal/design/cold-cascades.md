@@ -74,3 +74,23 @@ The first run of each row was at a lower load of the machine than the others. Th
 What remains is RocksDB's work for 7 million deletion markers on each replica: about 13% in memtable inserts, and 32% in flushes and compactions. Computing the terms again is under 5%.
 Removing the scope as a key range would save most of that, and is not built. It needs a proof from the catalog that no row of the scope survives, which the usual schema does not give:
 `comments.workspace_id` has no foreign key of its own. Every step would also have to know that its entries are already gone.
+
+## On four CPUs of their own
+
+The figures above come from CPUs that other processes shared. These runs had four CPUs to themselves, but shared the disk and the memory bus. Three nodes of 1 GB and one loop ran two deletes of 500,000 rows, with no page cache.
+
+| Case | Both deletes, s | Servers' CPU, s |
+|---|---|--:|
+| 3.8 million rows, after a restart | 32.5; 31.2 | 124 |
+| With two clients that poll `kindb.cascades` | 31.3; 31.2 | 117 |
+| While a fourth node joins | 45.7; 46.0 | 180 |
+| With that join and the mix at 500 requests/s | 46.3; 46.4 | 179 |
+| `scripts/measure-operations cold --loops 1 --rows 4000000 --rate 500 --giants 2`: the same just after the load | 101; 100, then 89; 90, then 72; 78 | |
+| That, with a window whose target delay exceeds a second from an age of 18 s | 78; 82 | |
+| `scripts/measure-operations search`: one delete with GIN entries | 49.6, then 50.1 | 177, 178 |
+
+The first run of 101 s shared its CPUs with a compiler for a while, and the last three reused and enlarged one data set.
+
+**The scenario with the join still misses 60 s, and I did not find out why it takes twice as long as the row above it.** I suspected the polls, and then the window; neither is it. In 30 s of such a run the nodes used 3.4 of the four CPUs:
+20% for the compiler, 13% for compactions, 9% for the snapshots, and only 14% for all loads and the evaluation of steps. Nodes also reported slow reads in turn, which moves their leaderships and cancels their loads.
+The next suspects are that, and the rule that a peer is stalled after 500 ms, which a cold batch can exceed. Where the CPUs are the limit, a prefetch saves nothing, so I did not build one.
