@@ -65,4 +65,4 @@ Six simulated nodes had shown none of this. The causes below come from those log
 
 Limiting the period to 2 s for all scopes was tried, and lowered the writer's ratio beside the slowest lists from 0.68 to 0.53.
 
-A short run of the corrected version on 48 machines had 4 million rows, and no fault. None of the nine logged barriers with an arbiter expired, and the slowest list after the warm-up took 2.9 s. The history spent much of those 40 s creating its tables.
+A short run of the corrected version on 48 machines had 4 million rows, and no fault. None of the nine logged barriers with an arbiter expired, and the slowest list after the warm-up took 2.9 s. The history of 40 s passed, and confirmed its slowest cascade after 5.3 s.
