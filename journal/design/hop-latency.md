@@ -94,3 +94,14 @@ A threshold of a third instead of a half recovers faster still, but then sends 5
   On C a statement took 77 ms on average, and a read's call 27: three hops of 4.3 ms on the wire, 3.7 in the pacer and 1.4 in hand-offs. A higher cost moves time from the first to the second.
   On B, about 85% of the statements above 1 s were lists, and they held a twentieth of the connections. Eight generators cannot send more than 190,000.
 - **Fewer hops** need a lease, and so a clock, or a follower that acknowledges a commit to its gateway. Neither was tried.
+
+## One machine
+
+Three nodes on 12 quiet CPUs, in seven runs that alternated with release 0.4.0 on two machines. The build has every change of that day, not only these.
+
+| | 0.4.0 | With these changes |
+|---|---|---|
+| Saturated, thousand requests/s | 78, 83, 90; 90, 83, 82, 77 | **63**, 85, 89; **66**, 86, 84, 75 |
+| p99 at 40,000, ms | 4.5, 9.4, 5.0; 9.3, 6.1, 6.8, 4.7 | 5.0, 6.4, 6.8; 4.9, 6.2, 5.1, 7.8 |
+
+The medians are equal, but the new build's first run on each machine was a fifth slower, for an unknown reason. I suspected the workers' new rule. In the logged slow run they used all CPUs during the load and in the last 4 s, as they did in the run of 86,000.
