@@ -58,7 +58,7 @@ The p50 of all requests on A, in ms, as the median of two to four windows.
 - **A wrong guess: hand-offs.** Running the other loop's turn removed a fifth of the wake-ups and up to half of a hand-off's delay, on A and B, and no latency. It needs a lock around each loop, so it was dropped.
 - **One owner** gained 9% on A, but lost 7% on B, was equal on C, and lowered the saturated rate by 7% on B. It was dropped.
 - **One loop**, pinned, on D: 0.58 cores instead of 0.84, a run queue of 0.09 instead of 0.65, and a p50 of 10.0 instead of 12.3. It ran later, and at equal withheld time the gain is about 10%. Two loops had 14.0, on worse hosts.
-  One loop's saturated rate was not measured, and three need 1.3 cores at that rate, so the default stays. Running the loops on one thread while the load is low is the next thing to try.
+  On 48 machines it gained nothing and saturated a sixth lower ([below](#beside-release-040)), so the default stays.
 - **Workers on all CPUs** cost 4 to 9% on B. So they still leave the spare CPU only under a backlog, which now includes their run-queue time. That gain is not measured.
 
 ## Frames
@@ -85,6 +85,16 @@ no standbys, unpaced syncs, a pause of 350 µs between turns, and a poll timer o
 | [Forwarding resumes, and routes are refreshed](outdated-routes.md) | See there |
 
 A threshold of a third instead of a half recovers faster still, but then sends 5.03 frames a request where `PacketCountTest` allows 5. That test's steady state has 5.25, so its bound holds only during the recovery.
+
+## Beside release 0.4.0
+
+Three clusters ran in turn on the same 48 machines, whose hosts withheld 0.45 to 0.7 cores. The latencies cover 8 to 11 s of each trial. **The kept changes show no gain there, and neither does one loop.**
+
+| | 0.4.0 | Commit e32c997e | With one loop |
+|---|---|---|---|
+| p50 at 50,000 requests/s, ms | 28; 25; 41 | 30; 25; 40 | 28; 34; 40 |
+| Its p99, ms | 236; 174; 373 | 233; 175; 411 | 192; 245; 318 |
+| Saturated, thousand requests/s | 157; 207; 129 | 133; 196; 157 | 132; 166; 110 |
 
 ## What stands in the way
 
