@@ -9,6 +9,8 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Release 0.4.0 on 48 machines](design/48-machines.md)
 - [Accepted SQL has PostgreSQL's meaning, or is refused](design/accepted-sql.md)
 - [Advisory locks](design/advisory-locks.md)
+- [An audit under traffic](design/audit-at-scale.md)
+- [The timestamps of a backfill's trigger](design/backfill-timestamps.md)
 - [Backfill: stale entries, and yielding to clients](design/backfill.md)
 - [DDL beside a long backfill](design/background-jobs.md)
 - [One scheduler, one kind of window, and admission for large cascades](design/background-scheduler.md)
@@ -16,7 +18,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Checking and measuring backups](design/backup-checks.md)
 - [The clocks of a backup](design/backup-clocks.md)
 - [Who may change a backup](design/backup-ownership.md)
+- [Barriers that commits do not wait for](design/barrier-arbiters.md)
 - [The baseline](design/baseline.md)
+- [Batched steps](design/batched-steps.md)
 - [The load generator and its model](design/benchmark-generator.md)
 - [Checking a transaction block at its commit](design/block-history.md)
 - [Updates of a hot row in transaction blocks](design/block-patches.md)
@@ -30,6 +34,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Moving socket writes and memtable inserts off the event loops](design/client-sender.md)
 - [Forming a cluster and delivering its image](design/cluster-formation.md)
 - [Cascades on cold data, and with many index entries](design/cold-cascades.md)
+- [What workers do after a restart of all nodes](design/cold-restart.md)
 - [Cascades within one partition](design/colocated-cascades.md)
 - [The memory of a commit is admitted at its leader](design/commit-memory.md)
 - [Partial and expression indexes](design/computed-indexes.md)
@@ -45,7 +50,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Reads from the disk](design/disk-reads.md)
 - [Disk reservations](design/disk-reservations.md)
 - [Dumping a cluster during a cascade](design/dump.md)
-- [Figures of releases 0.1.0 to 0.3.0](design/earlier-release-figures.md)
+- [Figures of releases 0.1.0 to 0.4.0](design/earlier-release-figures.md)
 - [Enums](design/enums.md)
 - [Expressions: binding, evaluation and agreement with PostgreSQL](design/expressions.md)
 - [Operations performance in release 0.1.0](design/first-release-operations.md)
@@ -63,6 +68,8 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [TLS handshake storms](design/handshake-storms.md)
 - [One health signal](design/health-signal.md)
 - [A node with high latency leads nothing](design/high-latency.md)
+- [Where a request waits on 48 machines](design/hop-latency.md)
+- [A cascade of 500,000 rows inside its transaction](design/huge-transactions.md)
 - [What an import checks before its irreversible step](design/import-cutover-checks.md)
 - [Comparing row locks with PostgreSQL](design/interleaving-test.md)
 - [Why a join copied 29 MB/s](design/join-rate.md)
@@ -75,6 +82,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Leaderships by load](design/load-balancing.md)
 - [A logical plan](design/logical-plan.md)
 - [Long expression evaluations](design/long-evaluations.md)
+- [Long joins and sums in a large cluster](design/long-joins.md)
 - [Long reads yield to short statements](design/long-read-isolation.md)
 - [A tree of memory accounts, and a governor of the real heap](design/memory-accounts.md)
 - [One memory budget for each node](design/memory-budget.md)
@@ -90,6 +98,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Measuring moves, schema changes and failover](design/operations-measurement.md)
 - [Ordered indexes](design/ordered-indexes.md)
 - [Ordered rows and nested statements](design/ordered-rows-and-nested-statements.md)
+- [Outdated routes and suspended forwarding](design/outdated-routes.md)
 - [Witnesses and an overlay on 48 nodes](design/overlay.md)
 - [Refusing statements under overload](design/overload.md)
 - [A pacing controller, and connections that are shared only under congestion](design/pacing-controller.md)
@@ -110,6 +119,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Rounds of reads and lists](design/read-rounds.md)
 - [Recorded histories](design/recorded-histories.md)
 - [Reference ids from column stamps; the reverse index as an ordinary index](design/reference-ids.md)
+- [The round trips of a refused delete](design/refused-deletes.md)
 - [Checks of release 0.4.0](design/release-0.4.0-checks.md)
 - [Checkpoints, snapshots and restored disks](design/replica-recovery.md)
 - [Replication slots on the change log](design/replication-slots.md)
@@ -117,6 +127,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A store that cannot prove that it is current does not vote](design/restart-rule.md)
 - [Restarts under load](design/restart-under-load.md)
 - [Telling a restore from a restart](design/restore-detection.md)
+- [A leader retains a state before it discards versions](design/retained-states.md)
 - [A rolling upgrade spans one release](design/retiring-old-versions.md)
 - [Roles](design/roles.md)
 - [Finding leaders, and queueing for contended rows](design/routing-and-contention.md)
@@ -160,7 +171,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The cost of a replicated entry](design/wal-group-commit.md)
 - [The compiler's warm-up](design/warm-up.md)
 - [One exact count and one weighted permit admit a large delete](design/weighted-cascade-permits.md)
-- [Where the time goes on 48 machines (0.4.0)](design/where-the-time-goes.md)
+- [Where the time goes on 48 machines](design/where-the-time-goes.md)
 - [Transactions with thousands of participants](design/wide-transactions.md)
 - [The wire protocol](design/wire-protocol.md)
 - [The cost of a write](design/write-path.md)
@@ -174,6 +185,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An abort on a restored cluster left the source's slot without a warning](bugs/abort-after-a-restore-left-the-slot-silently.md)
 - [Accepted values broke a dump or its restore](bugs/accepted-values-break-dumps.md)
 - [An action overwrote a reference that had been given to another parent](bugs/action-overwrites-reassigned-reference.md)
+- [A referential action was validated before its BEFORE triggers](bugs/action-was-validated-before-its-triggers.md)
 - [An added index or column failed a locking portal](bugs/added-index-failed-a-locking-portal.md)
 - [An additive block saw a write that its earlier statement had missed](bugs/additive-block-sees-part-of-a-write.md)
 - [An address swap removed an intact node](bugs/address-swap-removed-intact-node.md)
@@ -218,6 +230,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`kindb.cascades` omitted an acknowledged delete](bugs/cascades-view-omitted-acknowledged-delete.md)
 - [CASE and NULLIF refused a volatile subject that is compared in several types](bugs/case-refused-a-volatile-subject.md)
 - [Catalog columns, role keywords and pipelined utility statements differed from PostgreSQL](bugs/catalog-and-utility-statements-differed.md)
+- [Catalog changes invalidated a slot on an empty disk](bugs/catalog-changes-invalidated-a-slot-on-an-empty-disk.md)
 - [A returning node filled its disk and halted](bugs/catch-up-filled-the-disk.md)
 - [A catch-up left no space for its flush](bugs/catch-up-left-no-space-for-its-flush.md)
 - [Chained BETWEEN, LIKE and IN predicates were accepted](bugs/chained-predicates-were-accepted.md)
@@ -236,6 +249,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A cleanup query extended the retention of outcomes](bugs/cleanup-query-extended-the-retention.md)
 - [One clock that was ahead erased the retained deletes](bugs/clock-step-erased-retained-deletes.md)
 - [A clone deleted a base of the original's backup](bugs/clone-deleted-bases-of-original.md)
+- [A clone that started first took over the original's backup](bugs/clone-took-over-the-backup.md)
 - [Closing a connection discarded results, and a half-close discarded statements](bugs/close-discards-results-and-statements.md)
 - [`kindb cluster start` missed a node during its exec](bugs/cluster-start-missed-a-node-during-its-exec.md)
 - [`kindb dump` and `kindb check` hung after their node's machine failed](bugs/commands-hang-after-machine-failure.md)
@@ -287,12 +301,15 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A delayed setval followed the next holder of its advisory lock](bugs/delayed-setval-follows-the-next-lock-holder.md)
 - [A delete below a row that its transaction had inserted was not listed](bugs/delete-below-an-inserted-row-had-no-id.md)
 - [A delete during the commit of a migration failed with XX000](bugs/delete-during-commit-internal-error.md)
+- [A delete ended another client's snapshot](bugs/delete-ended-a-young-snapshot.md)
 - [A delete did not wait for a cascade of release 0.1.0](bugs/delete-ignored-cascade-of-release-0.1.0.md)
 - [The limit of a delete refuses sizes that 0.2.0 completed (open)](bugs/delete-limit-refuses-released-sizes.md)
 - [A delete was acknowledged before an overlapping cascade, while a key's action changed](bugs/delete-missed-an-overlap-during-an-action-change.md)
 - [A delete passed an uncommitted NOT VALID key](bugs/delete-passes-not-valid-key.md)
+- [A delete was not listed once the tables of its roots were gone](bugs/delete-without-a-remaining-root-was-not-listed.md)
 - [A deleted key was judged by the ON UPDATE action](bugs/deleted-key-judged-by-update-action.md)
 - [A dump failed while dangling rows were being deleted](bugs/deleted-orphans-fail-dump.md)
+- [Concurrent deletes of rows of 600 kB stopped all nodes](bugs/deletes-of-humongous-rows-exhausted-the-heap.md)
 - [A deposed leader reported a lost schema change](bugs/deposed-leader-reported-a-lost-schema-change.md)
 - [Describe returned the columns of an older schema](bugs/describe-returned-outdated-columns.md)
 - [A cluster from disk copies replaced the backup's later history](bugs/disk-copy-replaced-backup-history.md)
@@ -303,6 +320,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The steps for diverged replicas gave no dump](bugs/divergence-discarded-the-second-history.md)
 - [A DO block used the column types of a stale catalog](bugs/do-block-used-stale-column-types.md)
 - [ON CONFLICT DO NOTHING was refused for the size of the rows that it skipped](bugs/do-nothing-held-skipped-rows.md)
+- [A domain's CHECK stopped a restore](bugs/domain-check-stopped-a-restore.md)
 - [A domain's default called whichever function had the old name](bugs/domain-default-calls-another-function.md)
 - [A restore after a return to 0.2.0 lost acknowledged writes](bugs/downgrade-kept-stamp-valid.md)
 - [DROP DATABASE dropped a database that was in use](bugs/drop-database-ignores-silent-node.md)
@@ -322,6 +340,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`kindb dump --file` left a partial file, and did not sync its rename](bugs/dump-file-after-interruption.md)
 - [A dump failed in a Persian locale](bugs/dump-formats-local-digits.md)
 - [A dump kept doomed rows under a NOT VALID key](bugs/dump-keeps-doomed-rows.md)
+- [The dump of two kinds of view of 0.4.0 did not restore](bugs/dump-of-a-released-view-did-not-restore.md)
 - [A dump omitted the children of lost parents](bugs/dump-omits-children-of-lost-parents.md)
 - [A dump omitted live rows of a table with a generated column](bugs/dump-omitted-rows-beside-generated-column.md)
 - [A dump cleared references without their timestamp triggers](bugs/dump-omitted-timestamp-triggers.md)
@@ -402,6 +421,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An import could not resume after its source was corrected](bugs/import-could-not-resume-after-a-corrected-orphan.md)
 - [An import left orphans under a key that had become text](bugs/import-left-orphans-under-converted-keys.md)
 - [An import missed that its source was restored](bugs/import-missed-a-restored-source.md)
+- [An import missed that its source was reverted with its memory](bugs/import-missed-a-source-reverted-with-its-memory.md)
 - [An import orphaned rows under a converted key that was NOT VALID](bugs/import-orphaned-rows-under-a-converted-not-valid-key.md)
 - [A large source row ended the importing node](bugs/import-row-larger-than-the-heap.md)
 - [An import changed definitions without listing them](bugs/import-schema-check-was-incomplete.md)
@@ -425,16 +445,19 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A key update hid a running cascade from a later delete](bugs/key-update-hides-running-cascade.md)
 - [A child's new primary key locked its parent](bugs/key-update-of-a-child-locked-its-parent.md)
 - [A kill during a start deleted the restart record](bugs/kill-during-start-deleted-the-restart-record.md)
+- [A workspace of 500,000 rows could not be deleted on a real schema](bugs/large-cascade-in-a-transaction-was-refused.md)
 - [A large catalog or schema change ended every node, again at each start](bugs/large-catalog-crash-loop.md)
 - [A large commit over a slow link can fail](bugs/large-commit-over-a-slow-link.md)
 - [A large migration left a gap in a healthy backup](bugs/large-migration-left-backup-gap.md)
 - [A transaction through a large node ended the smaller ones](bugs/large-node-exhausts-small-nodes.md)
 - [A large partition overflowed a new node](bugs/large-partition-overflowed-a-new-node.md)
+- [A large delete in one partition took quadratic time](bugs/large-prepare-took-quadratic-time.md)
 - [A large prepared transaction was recovered after 100 s](bugs/large-prepared-transaction-recovered-late.md)
 - [A large tree below few children got no permit](bugs/large-tree-below-few-children-got-no-permit.md)
-- [A write with thousands of ancestors locks them out of key order (open)](bugs/large-write-locked-out-of-key-order.md)
+- [A write with thousands of ancestors locked them out of key order](bugs/large-write-locked-out-of-key-order.md)
 - [A function's late first read of an altered table gave 40001 at every attempt](bugs/late-lock-in-function-always-failed.md)
 - [A late copy of a refused lock request left a lock](bugs/late-lock-request-left-a-lock.md)
+- [One late row slowed a gateway's lists for three seconds](bugs/late-row-suspended-forwarding.md)
 - [A migration's lock came after a read that needed it](bugs/late-table-lock-split-transaction.md)
 - [Unrelated DDL failed a cursor whose block ran a cascading delete](bugs/later-cascade-failed-a-cursor.md)
 - [Later snapshots starved a decommission](bugs/later-snapshots-starved-a-decommission.md)
@@ -442,6 +465,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A LATERAL join over key lists of wide rows is refused](bugs/lateral-join-over-wide-key-lists-is-refused.md)
 - [A lateral subquery had effects for unread rows](bugs/lateral-subquery-ran-ahead.md)
 - [A lineage collision updated inserted rows](bugs/lineage-collision-updated-inserted-rows.md)
+- [`kindb.deletes` decoded a root without a key](bugs/list-of-deletes-decoded-a-root-without-a-key.md)
 - [Listing deletes exhausted the heap](bugs/listing-deletes-exhausted-the-heap.md)
 - [A literal that is compared twice was parsed only as the first type](bugs/literal-took-first-type.md)
 - [A lock holder delayed a cascade by 5 s at each level](bugs/lock-holders-delay-each-cascade-level.md)
@@ -461,6 +485,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A locking subquery read its row outside the statement's snapshot](bugs/locking-subquery-read-outside-the-snapshot.md)
 - [The old rows in a log entry exhausted the heaps](bugs/logged-old-rows-exhausted-heaps.md)
 - [A long chain misses 60 s from its commit (open)](bugs/long-chain-misses-its-deadline.md)
+- [A chain of 100,000 rows took three minutes to delete (partly open)](bugs/long-chain-took-minutes.md)
 - [Reads of long key lists starved on a real network](bugs/long-reads-starved-on-a-real-network.md)
 - [A role with a long name could not log in](bugs/long-role-name-cannot-log-in.md)
 - [A long value in a key condition exhausted the heap](bugs/long-search-keys-exhausted-the-heap.md)
@@ -475,10 +500,12 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A member that knew no current address never reconnected](bugs/members-ignored-join-addresses.md)
 - [Closer accounting refused work that 0.2.0 accepted](bugs/memory-accounting-refused-accepted-work.md)
 - [A large migration invalidated every slot](bugs/migration-invalidated-slots.md)
+- [A write that a backfill missed read the rows from before the block](bugs/missed-write-read-the-rows-before-the-block.md)
 - [A write that a backfill missed used a replaced view or an older overload](bugs/missed-write-used-a-replaced-view.md)
 - [A delete of many rows exhausted the heap of its leader](bugs/multi-row-delete-exhausted-its-leader.md)
 - [The narrowing of a sequence failed a running COPY](bugs/narrowing-failed-a-copy.md)
 - [Calls in subqueries and joins ran for rows that were never read](bugs/nested-calls-ran-for-unread-rows.md)
+- [The constraints of a nested statement saw its caller's referential actions](bugs/nested-constraints-saw-early-actions.md)
 - [A nested delete missed its caller's writes of the children](bugs/nested-delete-missed-its-callers-children.md)
 - [A record nested in itself halted the node](bugs/nested-record-halted-the-node.md)
 - [Nested rows and `ROW(t.*)` used the wrong NULL rule](bugs/nested-row-null-rule.md)
@@ -495,6 +522,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A stopping node waited for a backup destination that hangs](bugs/node-stop-waited-for-the-destination.md)
 - [During an upgrade, an old node missed rows in an expression index](bugs/old-node-missed-new-index-entries.md)
 - [A node that was behind accepted an old password](bugs/old-password-accepted.md)
+- [Steady writes failed every attempt of a migration](bugs/online-backfill-failed-every-attempt.md)
 - [An open insert got another parent when a migration renumbered its parents](bugs/open-insert-misses-a-renumbering.md)
 - [A write that was uncommitted at LOCK TABLE escaped the migration](bugs/open-write-passes-lock-table.md)
 - [Operators and plans retained large values without a reservation](bugs/operators-retained-unreserved-values.md)
@@ -555,6 +583,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`regproc` knew no stored function](bugs/regproc-omits-stored-functions.md)
 - [A row that was deleted and inserted again lost a copied column](bugs/reinserted-row-loses-copied-column.md)
 - [A released advisory lock was held again when its node stopped](bugs/released-advisory-lock-was-held-again.md)
+- [A reload of an updated row deadlocked with a backfill](bugs/reload-deadlocked-with-a-backfill.md)
 - [A block removed a parent that only its buffer had, and committed an orphan](bugs/removal-of-buffered-parent-leaves-orphan.md)
 - [A removed node opened its old replicas under a new id](bugs/removed-node-reused-its-replicas.md)
 - [A repair filled the remaining disks](bugs/repair-filled-the-disks.md)
@@ -575,7 +604,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A replacement node got no replica while nodes were too few](bugs/replacement-node-got-no-replicas.md)
 - [A restart discarded a diverged history](bugs/restart-discarded-a-diverged-history.md)
 - [TRUNCATE ... RESTART IDENTITY removed the grants on its sequences](bugs/restart-identity-dropped-grants.md)
+- [A restart inside a joined transaction lost changes](bugs/restart-inside-a-joined-transaction-lost-changes.md)
 - [A restart left the retained log on the disk](bugs/restart-left-the-retained-wal.md)
+- [A restarted cluster needed 150 s for its backlog](bugs/restarted-cluster-filled-its-caches-slowly.md)
 - [A restore after a clock step omitted writes](bugs/restore-after-clock-step-omitted-writes.md)
 - [A restore changed an outdated default that calls nextval](bugs/restore-changed-a-default-with-nextval.md)
 - [A 40001 hid unsupported definitions from the restore's check](bugs/restore-check-ignored-serialization-failure.md)
@@ -616,6 +647,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A running COPY passed LOCK TABLE](bugs/running-copy-passes-lock-table.md)
 - [A scalar subquery with `*`, UNION or VALUES lost its column's name](bugs/scalar-subquery-has-the-wrong-name.md)
 - [`public.tasks.id` could mean a WITH item or an alias](bugs/schema-qualified-name-means-an-inner-item.md)
+- [A CHECK with text search or an interval's text stopped a restore](bugs/search-check-stopped-a-restore.md)
 - [A name in `search_path` missed its schema, and statements hit the next one](bugs/search-path-name-not-normalized.md)
 - [A second referential action overwrote the first one's trigger](bugs/second-action-overwrote-first-trigger.md)
 - [A second foreign key beside a deferred one was ignored](bugs/second-foreign-key-ignored.md)
@@ -635,6 +667,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [SET NULL did not count the defaults of added columns](bugs/set-null-did-not-count-added-defaults.md)
 - [SET NULL in a block was subject to the row limit](bugs/set-null-in-a-block-had-the-row-limit.md)
 - [SET NULL ran one transaction for each row](bugs/set-null-ran-a-transaction-per-row.md)
+- [SET NULL skipped a CHECK that reads the time or a setting](bugs/set-null-skipped-a-mutable-check.md)
 - [SET NULL transactions of small rows exhausted the heap](bugs/set-null-transactions-exhausted-the-heap.md)
 - [A SET NULL that violates a constraint depended on the isolation level](bugs/set-null-violations-differ.md)
 - [SET NULL steps waited behind the reads of clients](bugs/set-null-waited-behind-reads.md)
@@ -648,20 +681,24 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A revoked role terminated a session](bugs/signal-checked-under-an-unconfirmed-catalog.md)
 - [SIGTERM left advisory locks held](bugs/sigterm-left-advisory-locks-held.md)
 - [A window, a wide result row and JSON exponents each stopped a node](bugs/single-query-stops-node.md)
+- [Six safeguards had no test that was shown to need them](bugs/six-mutations-without-a-test.md)
 - [The size estimate of a small delete waited for unavailable partitions](bugs/size-estimate-waited-for-an-outage.md)
 - [The size estimates of one delete exhausted every heap](bugs/size-estimates-exhausted-every-heap.md)
 - [SKIP LOCKED returned a row that its statement could not see](bugs/skip-locked-returned-a-later-row.md)
 - [SKIP LOCKED returned rows twice under a random order](bugs/skip-locked-returned-rows-twice.md)
+- [A slot's backlog exhausted the heaps during an upgrade](bugs/slot-backlog-exhausted-heaps-during-an-upgrade.md)
 - [Reading a slot's backlog exhausted the heaps](bugs/slot-backlog-exhausted-heaps.md)
 - [A slot buffered a large transaction of each partition](bugs/slot-buffered-a-large-transaction-of-each-partition.md)
 - [A slot could be invalidated far below the stated limit](bugs/slot-invalidated-below-its-limit.md)
 - [A backfill at its minimum pace might never finish](bugs/slow-backfill-never-finishes.md)
+- [A block of hundreds of DDL statements left a gap in a slow backup](bugs/slow-backup-had-a-gap-after-a-large-block.md)
+- [Readers of a slow node stalled everyone's commits](bugs/slow-barriers-stalled-all-commits.md)
 - [A slow body never confirmed its catalog version](bugs/slow-body-never-confirmed-its-catalog.md)
 - [A slow commit never got its cascade permit](bugs/slow-commit-never-got-its-permit.md)
 - [With slow disks, a connected majority elected no leader](bugs/slow-disks-prevented-elections.md)
 - [Five small differences of casts, definitions and grouping](bugs/small-differences-of-casts-and-definitions.md)
 - [Small differences of functions](bugs/small-differences-of-functions.md)
-- [Three small differences of text search (open)](bugs/small-differences-of-text-search.md)
+- [Three small differences of text search](bugs/small-differences-of-text-search.md)
 - [A small node refused bulk inserts that it had run safely](bugs/small-node-refuses-indexed-inserts.md)
 - [The state of thousands of small sessions exhausts the heap](bugs/small-sessions-exhaust-the-heap.md)
 - [Snapshots stalled all writes while one node was slow or one partition unavailable](bugs/snapshot-barriers-stall-writes.md)
@@ -672,6 +709,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Calls of a recursive STABLE function exhausted the heap](bugs/stable-function-calls-exhausted-the-heap.md)
 - [A migration that read its table through a STABLE function lost an update](bugs/stable-function-skipped-migration-lock.md)
 - [A stack overflow in an expression halted its node, and in a CHECK all nodes](bugs/stack-overflow-halted-nodes.md)
+- [A stale index entry refused a swap](bugs/stale-entry-refused-a-swap.md)
 - [A stalled cascade retained its polls](bugs/stalled-cascade-retained-its-polls.md)
 - [Stalled cascades made unrelated deletes fail](bugs/stalled-roots-refused-unrelated-deletes.md)
 - [Starting a copy of a node cut off the original](bugs/started-copy-cut-off-original.md)
@@ -686,6 +724,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A stream omitted a row that its transaction had also deleted](bugs/stream-omitted-an-outbox-row.md)
 - [A stream planned a swap under the constraints at the end of its block](bugs/stream-planned-a-swap-under-later-constraints.md)
 - [A stream sent a new primary key as a delete and an insert](bugs/stream-sent-a-key-update-as-a-delete.md)
+- [A stream sent a parent first in a large cascade, or across DDL](bugs/stream-sent-a-parent-first-in-a-large-cascade.md)
 - [A stream sent a replaced key before its children](bugs/stream-sent-a-replaced-key-before-its-children.md)
 - [A stream sent NULL for a column that the block added later](bugs/stream-sent-null-for-a-column-that-was-added-later.md)
 - [A stream skipped the changes of a renamed or dropped publication](bugs/stream-skipped-changes-of-a-missing-publication.md)
@@ -695,13 +734,17 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Each run of a subquery resolved ties differently](bugs/subquery-resolved-ties-differently.md)
 - [The copies of many subtrees exhausted every heap](bugs/subtree-copies-exhausted-all-heaps.md)
 - [Concurrent queries of a system relation exhausted the heap](bugs/system-relations-exhausted-the-heap.md)
+- [A table's copy ended inside a joined transaction](bugs/table-copy-ended-inside-a-joined-transaction.md)
 - [A table's OID changed with every rewrite and TRUNCATE](bugs/table-oid-changes-with-new-storage.md)
 - [A table swap failed a slow UPDATE that had not waited](bugs/table-swap-failed-a-slow-update.md)
 - [The temporary key of a swap had no parent](bugs/temporary-key-had-no-parent.md)
+- [A temporary key violated a subscriber's constraint](bugs/temporary-key-violated-a-subscribers-constraint.md)
 - [A rollback erased the addition of a third voter](bugs/third-voter-forgotten.md)
 - [A CHECK that depends on the time zone stops a restore (open)](bugs/time-zone-check-stops-a-restore.md)
 - [DDL, system relations, setval and advisory locks ignored statement_timeout](bugs/timeout-ignored-by-ddl-setval-and-advisory-locks.md)
 - [statement_timeout was ignored while a partition had no leader](bugs/timeout-ignored-without-a-leader.md)
+- [A migration changed the timestamp of a locked row](bugs/timestamp-of-a-locked-row-changed.md)
+- [A timestamp trigger made a backfill lock its table](bugs/timestamp-trigger-locked-a-backfill.md)
 - [A timestamp trigger ignored its SET clause and its turn](bugs/timestamp-trigger-ran-out-of-order.md)
 - [A leadership transfer exceeded the limit on redirects](bugs/transfer-exceeded-the-redirect-limit.md)
 - [A tree delete of wide rows exhausted the heaps](bugs/tree-delete-of-wide-rows-exhausted-heaps.md)
@@ -729,6 +772,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The undo of a migration omitted rows and references without a report](bugs/undo-of-a-migration-omitted-rows.md)
 - [An undo omitted the references that were cleared to permit a cascade](bugs/undo-omitted-references-cleared-before-a-cascade.md)
 - [An undo overwrote a later write of NULL](bugs/undo-overwrote-a-later-null.md)
+- [An undo overwrote the NULL that a trigger had assigned](bugs/undo-overwrote-the-null-of-a-trigger.md)
 - [An undo from the archive restored the rows of another cluster](bugs/undo-restored-rows-of-another-cluster.md)
 - [An undo restored values that the deleting transaction had written](bugs/undo-restored-values-of-the-deleting-transaction.md)
 - [An undo reverted an unrelated update of the deleting transaction](bugs/undo-reverted-an-unrelated-update.md)
@@ -757,6 +801,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [VALIDATE CONSTRAINT accepted the orphan of a running delete](bugs/validation-accepts-orphan-of-running-delete.md)
 - [VALIDATE CONSTRAINT reported a doomed row as a violation](bugs/validation-reports-doomed-row.md)
 - [A client that vanished during a statement kept its locks](bugs/vanished-client-keeps-locks.md)
+- [`kindb backup verify` stopped at the first damaged object](bugs/verify-stopped-at-the-first-damage.md)
 - [Verify stopped an import's following](bugs/verify-stopped-the-following.md)
 - [A view's ORDER BY or GROUP BY expression missed a rename](bugs/view-key-misses-a-rename.md)
 - [A view over a function of a table's rows blocked the table's rename](bugs/view-over-a-function-blocks-a-table-rename.md)

@@ -51,7 +51,7 @@ A closer reading of the first run: one starved generator had 33% of its reads ab
 
 ### What it showed
 
-[Performance](../../docs/performance.md#48-machines) has the figures. These hosts were worse than the first run's: they withheld 0.5 cores instead of 0.2, and the bare round trip's p99 was 43 ms. So no latency of the two runs is comparable, and **the run shows no gain of any fix.**
+[Another entry](earlier-release-figures.md#release-040-on-48-machines) has the figures. These hosts were worse than the first run's: they withheld 0.5 cores instead of 0.2, and the bare round trip's p99 was 43 ms. So no latency of the two runs is comparable, and **the run shows no gain of any fix.**
 
 - **The tail.** The generator whose host withheld 2.3 cores had a p99 of 238 ms for a read, and most others 119. The collector is not the cause: nodes were paused for 0.2% of the time, and never for more than 0.14 s in two seconds.
   One node with 114 leaderships stopped answering for about three seconds, for a reason that its log does not show, and caused 2,099 of the 3,189 slow lists. The others are spread over 222 seconds, which suggests busy parents. This run had the busiest workspace, and the first did not.

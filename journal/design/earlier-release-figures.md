@@ -1,4 +1,4 @@
-# Figures of releases 0.1.0 to 0.3.0
+# Figures of releases 0.1.0 to 0.4.0
 
 These stood in the manual of 0.3.0. Each is from release 0.2.0 unless it names another. All machines are AMD EPYC virtual machines on shared hosts.
 
@@ -248,3 +248,70 @@ none succeeded for up to 96 s, or 192 s in an earlier run. The first that did fo
 On release 0.2.0, under `kindb bench stress --clients 200`, three 512 MB nodes that shared 4 CPUs with the clients sometimes took longer than 60 s for a SET NULL cascade.
 In [36 such runs](../design/memory-budget.md#exits-under-stress) no node exited, but three deletes reached `cascade_wait`. One run failed its final check, probably because it read rows that those cascades had not reached.
 SET NULL steps [no longer wait behind clients' reads](../bugs/set-null-waited-behind-reads.md), but those runs have not been repeated.
+
+## Release 0.4.0 on 48 machines
+
+48 four-core nodes in three zones, with default settings, hold 200 million rows in 4,096 partitions, in the scattered layout. Sixteen four-core generators with 480 connections each send 50,000 requests/s,
+which is 2,000 deletes/s. Thirty replicas move each minute, and the schema changes each minute. This is one run of [these commands](../../docs/benchmarks.md#several-machines), on a build that has the speed changes of commit 676a5c2e.
+For cascades of 12,000 steps or more, that build alternated between three [allowed delays](../../docs/internals/scheduling.md#windows). The trees below that ran under the mix had the released one.
+No answer was wrong; the final rows were not compared.
+
+**The machines were overcommitted.** The network is tunnelled through their own cores, and a bare round trip took 5.8 ms on average, with a p99 of 43 ms. The hosts withheld 0.5 of a server's four cores on average,
+one or more from eight servers, and 2.3 from one generator. Six to twelve nodes at a time led nothing.
+
+| Ten minutes, in ms; up to 19% too high | p50 | p99 | Goal for p99 | Slowest | Round trips, with the client's | As many bare ones: p50; p99 |
+|---|--:|--:|--:|--:|--:|---|
+| All requests; the goal for p50 is 15 | 25 | 200 | | 7,611 | | |
+| Read by key | 18 | 141 | 50 | 3,805 | 2 | 8; 60 |
+| List | 35 | 238 | 50 | 7,611 | 3 | 13; 76 |
+| Insert | 35 | 200 | 50 | 3,805 | 3 | 13; 76 |
+| Update, leaf delete | 25 | 168 | 50 | 3,805 | 3 | 13; 76 |
+| Task delete; user delete | 59; 71 | 238; 283 | 150 | 3,805 | 5 | 23; 103 |
+| Move of a task | 71 | 336 | 150 | 3,805 | 5 | 23; 103 |
+| Project delete | 100 | 476 | 150 | 3,200 | 5 | 23; 103 |
+| Workspace delete | 119 | 673 | 150 | 6,400 | 6 | |
+
+**The latency goals are missed.** The last column is the roofline, from sums of the measured bare round trips. It is already above the goal of 50 ms, and most requests take two to three times as long as it.
+A pacing node waits for fuller frames and sends most messages through a relay, a request to several nodes waits for the slowest, and a write also waits for syncs.
+On better hosts, which withheld 0.2 cores, commit 8b7d6016 had the same p50 and a p99 of 119 ms.
+
+Up to 3,189 of 8.3 million lists took over a second, against a goal of none. Two thirds of them came in three seconds in which one node stalled. A schema change took 2.6 to 4.9 s.
+
+![Latency over the run](../../docs/images/48-machines.png)
+
+| Event afterwards, under the same load | All clients: p50; p99; slowest |
+|---|---|
+| Two trees of 500,000 rows are deleted, in **5.8 and 8.0 s**. The goal is 3 s | 35 to 42 ms; 238 to 283 ms; 3.2 s |
+| A node is killed, and stays down for 18 s | 42 ms; 476 ms in the first 3 s, and 238 ms afterwards; 3.8 s |
+| It restarts: the next 45 s | 35 ms; 400 ms; 15 s |
+| **A zone of 16 nodes is killed, and stays down for 36 s** | **2.3 s; 15 s; 43 s**, until it restarts. The goals are a normal p99 within 10 s, and no request above 3 s |
+| **It restarts** | The p99 is normal after **45 s**; the slowest request takes 22 s |
+| The traffic ends, and three more trees are deleted | They take **8.4, 6.0 and 5.4 s**, against a goal of 1 s. The cluster was still busy after the zone's return |
+
+Without the zone, every write needs both remaining replicas, and eleven of the 32 remaining machines were starved. Statements then took 140 ms on average, which used up the generators' connections.
+That build also gave leaderships to a starved node once half of its peers were degraded. The fix has run only in the simulator.
+
+### The saturated rate
+
+The same machines hold 6 million rows. The generators have 11,520 connections, and each figure is one trial of 11 or 12 s. No answer was wrong.
+
+| Cluster | Thousand requests/s | Deletes/s, of 2.7 to 2.8 rows | Busy; withheld cores of a server |
+|---|---|---|---|
+| 48 nodes, beside an idle cluster of 0.3.0 | 150 | 5,982 | 2.5; 0.7 |
+| 24 nodes | 120; 149 | 4,809; 5,950 | 2.8; 0.5 |
+| Those, grown to 48 | 137; 147 | 5,479; 5,873 | 2.4; 0.8 |
+
+**The goals of 10,000 deletes/s, and of 1.8 times the rate of 24 nodes, are missed.** A request costs 48 nodes nearly twice the CPU time that it costs 24, and 13 of the 48 led nothing when the growth ended.
+With every connection busy, a request took about 78 ms in both clusters. Whether more connections would raise the rate of 48 was not tried. The ratio to release 0.3.0, whose goal is two, is not established.
+
+The growth moved 6,144 replicas in under 40 s, at 10,000 moves a minute and 25,000 requests/s, with a p99 of 336 to 476 ms. Afterwards four of the generators compared their 1.7 million rows, and all were right.
+
+## Release 0.4.0 on one machine
+
+| Three alternating runs | 0.4.0 at commit 40dca25c | 0.3.0 | PostgreSQL |
+|---|---|---|---|
+| Saturated: thousand requests/s | 77; 72; 74 | 71; 72; 70 | 65; 55; 61 |
+| Deletes/s | 3,056; 2,877; 2,961 | 2,859; 2,900; 2,782 | 2,575; 2,207; 2,414 |
+| Server CPU for each request, µs | 145; 155; 149 | 135; 131; 138 | 152; 179; 162 |
+| At 40,000 requests/s: p50, ms | 1.4; 1.7; 1.6 | 1.6; 1.5; 1.4 | 0.4; 0.4; 0.4 |
+| p99, ms | 5.0; 5.8; 15 | 6.8; 7.2; 6.8 | 3.3; 4.2; 4.1 |

@@ -1,4 +1,6 @@
-# Where the time goes on 48 machines (0.4.0)
+# Where the time goes on 48 machines
+
+The first tables are of 0.4.0, and [the last](#release-050) of 0.5.0.
 
 A model measured commit 870eec85 on 48 four-core servers in three zones, with default settings and TLS: 208 million scattered rows in 4,096 partitions,
 and 16 four-core generators with 480 connections each. It is **one cluster and one run of each phase**. The histograms overstate a percentile by up to 19%.
@@ -63,3 +65,51 @@ Written before the runs. Local nodes cannot answer them, since their packets are
 1. With 40 million rows: do batched steps, the audit at one snapshot and larger undo batches gain on 48 machines what they gain in the simulator? Do commits
    keep their rate beside slow barriers, after a zone's return and a power loss?
 2. With 200 million rows and the final code: what is the table above now, and what are the latency and the saturated rate beside 0.4.0 on the same machines?
+
+## Release 0.5.0
+
+Commit 4bb358ef, in the same setting and again **one cluster and one run**, with percentiles interpolated. [Performance](../../docs/performance.md#48-machines) has the latencies, tools and faults.
+These hosts withheld 0.65 cores instead of 0.18, so no latency is comparable with the first table. [Side by side](../../docs/performance.md#beside-release-040), the mix is as fast as on 0.4.0, and a giant delete takes under half the time.
+
+The mix's p50 was 35 ms. Its limit, counted as before from three bare round trips between idle machines, was 11 ms at 3.7 each. Three under the load took 16 ms.
+
+| Mean cores of a server, of four | The mix | With a giant delete | With the audit | 20 to 50 s after a power loss |
+|---|--:|--:|--:|--:|
+| Computing and sending: event loops | 0.94 | 1.02 | 0.97 | 1.41 |
+| Computing: workers, RocksDB, the I/O thread, the collector and the compiler | 0.43 | 0.37 | 0.46 | 1.05 |
+| Sending, outside the node | 0.90 | 0.90 | 0.91 | 0.74 |
+| Withheld by the host | 0.65 | 0.65 | 0.63 | 0.47 |
+| Idle, or waiting for the disk | 1.10 | 1.07 | 1.04 | 0.35 |
+| Loops that are runnable and wait for a CPU | 0.76 | 0.77 | 0.81 | 1.41 |
+| Workers likewise | 0.82 | 1.09 | 0.97 | 3.05 |
+
+The disks were busy for 19% of the time.
+
+| A delete of 500,000 rows without traffic; the limit is 0.2 s | Half done | 90% | Last | Loops' µs a row | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| The first of these processes | 6.7 s | 6.7 s | 6.7 s | Up to 300 | Cold code on all nodes, beside the load's compactions. The next delete began in its last second |
+| The second | 2.7 s | 3.7 s | 5.4 s | 166 | The last read 31 MB/s, compacted, and had 3.7 workers waiting for a CPU |
+| The third | 1.2 s | 1.7 s | 1.7 s | 80 | No tail |
+
+A server counts as done after the last second in which its loops used 0.3 cores more than before, so these times are coarse.
+
+### What stands in the way
+
+| Missed figure | Obstacle | Measurement |
+|---|---|---|
+| A p50 within twice the limit, and a p99 of 50 ms | Withheld CPU time, and a read's third hop | Three bare round trips had a p99 of 73 ms. On hosts that withheld 0.03 cores the p50 was 10 ms at a limit of 7, and only lists exceeded a p99 of 50. [No variant](hop-latency.md) of pinning, loops, pacing or relays gained on starved hosts |
+| 1.4 times the saturated rate | The same latency, with a fixed number of waiting clients | 0.9 cores stay idle at saturation, and less pacing only moves the wait to the wire. More than 15,360 connections were not tried |
+| A tree in 2 s, and 90 µs a row | Cold code, and cold nodes | Warm trees took 1.2 to 1.7 s and 80 µs a row. The first two of a process took up to 6.7 s. Nothing prefetches rows |
+| A tree in 3 s under the mix | It waits: for its pacing windows, and for serial rounds that each take the slowest node's time. Their shares were not separated | The loops used only 0.08 cores more than under the mix alone |
+| The offered rate 60 s after a power loss | CPU time: the compiler, and workers that fill the memory tier | In successive windows of 10 s the cluster answered 0, 3, 21, 31, 30, 43, 47, 64, 80 and 94 thousand requests/s, with 0.35 cores idle. It read the disk for only 10 s |
+| No request above 3 s in a zone's loss and return | **Not traced.** Two thirds of the machines take all load with cold leaders. After the return, the slowest are lists | 41 of the 128 global barriers above 500 ms that were logged from then on had expired, and the log's tail was cut |
+
+Beside the history's readers, a second power loss gave 7, 6, 20, 25, 44, 41, 50, 55, 64, 69 and 95 thousand requests/s. So they no longer take two thirds of the throughput: 0.4.0 stayed at 17,000 for 168 s.
+Of the 57 barriers above 500 ms, 56 had an arbiter, and 5 expired.
+
+### What went wrong with the measurement
+
+- **The S3 server was full after 20 GB**, because its second volume server had not joined. So the first base failed after 188 s, and no fault ran beside a working backup at this size. With 44 million rows and an earlier build, one did.
+- **The history missed the zone's loss and the first power loss.** Its setup has about 45 schema changes, which took 2 to 9 s each under the mix, and the power loss then left it on a dead connection. I repeated only the power loss. Start it before the mix.
+- The phases ran as separate commands with the same monitor and summary, since a power loss also kills `scripts/measure-cluster`. That script's new phases have run only on loopback addresses.
+- The clusters had hosts that withheld 0.03 to 0.7 cores. That range moves the p50 by a factor of three, which is more than any change did.
