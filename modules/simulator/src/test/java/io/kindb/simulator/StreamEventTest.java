@@ -228,6 +228,17 @@ class StreamEventTest extends SlotTestBase {
     assertThat(readEvents()).hasSize(3);
   }
 
+  @Test
+  void temporaryRowCanBeItsOwnParent() {
+    connection.query(
+        """
+        CREATE TABLE seats (rank int PRIMARY KEY REFERENCES seats);
+        INSERT INTO seats VALUES (1), (2); ALTER PUBLICATION feed ADD TABLE seats""");
+    connection.query("UPDATE seats SET rank = 3 - rank");
+
+    assertThat(readEvents()).hasSize(3);
+  }
+
   /** The table has all but one in 16 of the values that a temporary key can take. */
   @ParameterizedTest
   @ValueSource(strings = {"PRIMARY KEY", "NOT NULL UNIQUE"})

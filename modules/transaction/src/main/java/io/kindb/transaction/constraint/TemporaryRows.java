@@ -285,9 +285,15 @@ final class TemporaryRows {
     byte[] key = Edges.computeParentKey(edge, row);
     return key != null
         && !Arrays.equals(key, Edges.computeParentKey(edge, previous))
+        && !isOwnParent(edge, row, key)
         && foreignKey.timing() != ForeignKey.Timing.INITIALLY_DEFERRED
         && !(foreignKey.onUpdate() == ReferentialAction.CASCADE
             && scope.buffer().listChangedTableIds().contains(foreignKey.parentTableId()));
+  }
+
+  private static boolean isOwnParent(Edge edge, Row row, byte[] parentKey) {
+    return edge.getParent().getId() == edge.getChild().getId()
+        && Arrays.equals(parentKey, Edges.computeReferencedKey(edge, row));
   }
 
   private RowWrite.@Nullable Put tryCreatePut(

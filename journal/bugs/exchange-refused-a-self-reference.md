@@ -1,0 +1,17 @@
+# An exchange of keys refused rows that reference themselves
+
+## Symptom
+
+`kindb simulate --scenario BACKUP --seed 7300197`, one of 5,000 new seeds. In a published table with `a int NOT NULL UNIQUE REFERENCES t (a)`, `UPDATE t SET a = 4 - a` got 0A000 at its commit.
+
+## Cause
+
+The stream passes one row through a temporary key, which must have a parent. `TemporaryRows` looked for one among the other rows only, although any unused value makes such a row its own parent.
+
+## Fix
+
+`lacksParent` accepts a row that references itself. It costs nothing.
+
+## Test
+
+`StreamEventTest.temporaryRowCanBeItsOwnParent`, and the seed.
