@@ -53,6 +53,9 @@ public final class StreamChecker {
 
   private final NavigableMap<byte[], Long> copyTimestampsByKey = new TreeMap<>(Bytes.ORDER);
 
+  /** After a power loss, a replica can apply a commit before any node has its catalog version. */
+  private final Map<Long, List<Effect.Commit>> unclassifiedCommitsByVersion = new TreeMap<>();
+
   private final StreamReferenceChecker references = new StreamReferenceChecker(this::listRows);
 
   private EventLoop.@Nullable Timer secondSlotTimer;
@@ -68,7 +71,7 @@ public final class StreamChecker {
   /** Must precede the first write. */
   public void start(SimulatedConnection connection) {
     connection.query("CREATE PUBLICATION %s FOR ALL TABLES".formatted(PUBLICATION_NAME));
-    cluster.addEffectListener(this::recordCopies);
+    cluster.addEffectListener(this::recordEffect);
     Simulation simulation = cluster.getSimulation();
     firstConsumer.connect();
     simulation.runUntil(() -> firstConsumer.findSlot() != null);
@@ -206,6 +209,7 @@ public final class StreamChecker {
   }
 
   private void applyTransaction(DecodedTransaction transaction) {
+    classifyCommits();
     firstCommits.add(transaction);
     for (DecodedTransaction.Change change : transaction.changes()) {
       checkRow(change.oldKey(), change.oldValue());
@@ -229,13 +233,28 @@ public final class StreamChecker {
     }
   }
 
-  private void recordCopies(Effect effect) {
-    if (!(effect instanceof Effect.Commit commit) || commit.mutation().details() == null) {
-      return;
+  private void recordEffect(Effect effect) {
+    if (effect instanceof Effect.Commit commit && commit.mutation().details() != null) {
+      unclassifiedCommitsByVersion
+          .computeIfAbsent(commit.mutation().details().catalogVersion(), _ -> new ArrayList<>())
+          .add(commit);
     }
-    Schema schema = cluster.findSchema(commit.mutation().details().catalogVersion());
+    classifyCommits();
+  }
+
+  private void classifyCommits() {
+    for (long version : List.copyOf(unclassifiedCommitsByVersion.keySet())) {
+      Schema schema = cluster.findSchema(version);
+      if (schema != null) {
+        requireNonNull(unclassifiedCommitsByVersion.remove(version))
+            .forEach(commit -> recordCopies(commit, schema));
+      }
+    }
+  }
+
+  private void recordCopies(Effect.Commit commit, Schema schema) {
     for (Write write : commit.mutation().writes()) {
-      TableSchema table = schema == null ? null : schema.findTable(Keys.getRelationId(write.key()));
+      TableSchema table = schema.findTable(Keys.getRelationId(write.key()));
       // The decision of a migration sorts before its rows, which are not copies.
       if (table == null || table.getTable().isVisible()) {
         return;
