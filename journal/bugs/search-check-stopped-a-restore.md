@@ -11,6 +11,6 @@ So did a check with `to_tsvector` of adjacent e-mail addresses, and, in any rele
 
 **Rejected.** Validating the checks again during the upgrade: it has the same effect on writes and dumps, but needs a new version in each stored check, and a domain's check has none.
 
-**Cost.** A dump reads each table with such a check once more. A dump that 0.4.0 wrote with such a row still needs an edit, as it does for PostgreSQL.
+**Cost.** A dump reads each table with such a check once more. A dump that 0.4.0 wrote needed [a fix of the restore](released-dump-needed-an-edit.md).
 
 **Tests.** `DumpTest.dumpsSearchChecksThatRowsOfTheLastReleaseFailAsNotValid` and `dumpsACheckThatDependsOnTheIntervalStyleAsNotValid`.

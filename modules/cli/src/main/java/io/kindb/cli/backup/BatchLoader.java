@@ -75,11 +75,16 @@ final class BatchLoader implements AutoCloseable {
 
   /** Blocks until all batches have committed. Throws if one has failed. */
   void awaitBatches() throws InterruptedException {
+    awaitIdleConnections();
+    checkNoFailure();
+  }
+
+  /** Blocks until each batch has committed or failed. */
+  void awaitIdleConnections() throws InterruptedException {
     for (int index = 0; index < connections.size(); index++) {
       idleConnections.take();
     }
     idleConnections.addAll(connections);
-    checkNoFailure();
   }
 
   @Override

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * so writes each row and entry once.
  */
 final class BulkPlan {
-  private static final String NAME = "(?:\"[^\"]*+\"|[^\\s\"]++)++";
+  static final String NAME = "(?:\"[^\"]*+\"|[^\\s\"]++)++";
   private static final Pattern KEY =
       Pattern.compile(
           "(?s)(?<prefix>ALTER TABLE (?:ONLY )?"

@@ -30,6 +30,9 @@ public final class Dump {
   private static final String OTHER_DATABASES_QUERY =
       "SELECT datname FROM pg_catalog.pg_database WHERE datname NOT IN (current_database(), 'postgres')";
 
+  /** Gives false on a node of release 0.4.0. */
+  private static final String CORRECTED_SEARCH_QUERY = "SELECT 'a'::tsquery = 'a:*'::tsquery";
+
   private final DumpSnapshotReader snapshot;
   private final Progress progress;
   private final SchemaReader schema;
@@ -99,6 +102,9 @@ public final class Dump {
           "The import is unfinished: the sequences lack their values, and a large transaction may be partial.");
     }
     output.write(DumpFormat.HEADER + "\n");
+    if (snapshot.queryRows(CORRECTED_SEARCH_QUERY, row -> row.getBoolean(1)).getFirst()) {
+      output.write(DumpFormat.TESTED_CHECKS + "\n");
+    }
     writeStatements(output, SESSION_SETTINGS);
     writeStatements(output, schema.listStatementsBeforeRows());
     for (DumpTable table : schema.listTables()) {

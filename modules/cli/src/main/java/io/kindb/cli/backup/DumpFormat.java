@@ -8,6 +8,10 @@ import java.util.regex.Pattern;
 final class DumpFormat {
   static final String HEADER_PREFIX = "-- KinDB dump, format ";
   static final String HEADER = HEADER_PREFIX + "1";
+
+  /** Follows the header if {@link SessionDependentChecks} had the corrected text search. */
+  static final String TESTED_CHECKS = "-- KinDB checks tested, semantics 6";
+
   static final String FOOTER = "-- KinDB dump complete";
   static final String END_OF_ROWS = "\\.";
 

@@ -47,12 +47,21 @@ public final class Restore {
   /** The SQLSTATEs of an expression that is invalid, or that disagrees with a row. */
   private static final Pattern EXPRESSION_ERROR = Pattern.compile("22|23|42|54");
 
+  /** The SQLSTATEs of a valid expression that disagrees with a row. */
+  private static final Pattern ROW_ERROR = Pattern.compile("22|23");
+
   private final ScriptReader script;
   private final Connection connection;
   private final BatchLoader loader;
   private final Progress progress;
   private final @Nullable BulkPlan bulkPlan;
   private final List<String> omittedDefinitions = new ArrayList<>();
+  private final List<String> unvalidatedConstraints = new ArrayList<>();
+  private final List<UnstableDefinitions.Constraint> droppedConstraints = new ArrayList<>();
+
+  /** Null unless {@code kindb dump} wrote the script. */
+  private @Nullable UnstableDefinitions unstableDefinitions;
+
   private boolean hasOlderRules;
   private boolean skipsTriggers;
   private long rowCount;
@@ -135,11 +144,56 @@ public final class Restore {
   }
 
   private String runStatements() throws IOException, InterruptedException, SQLException {
-    boolean hasLoadedRows = false;
-    for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
-      if (bulkPlan != null && !hasLoadedRows && sql.startsWith("COPY ")) {
+    try {
+      runScriptSteps();
+    } catch (CommandException exception) {
+      // A user continues from the failing line, so the constraints that precede it must exist.
+      if (bulkPlan == null && !isInBlock()) {
+        loader.awaitIdleConnections();
+        addDroppedConstraints();
+        unvalidatedConstraints.forEach(text -> progress.printStep("NOT VALID: %s", text));
+        omittedDefinitions.forEach(text -> progress.printStep("Omitted: %s", text));
+      }
+      throw exception;
+    }
+    if (isInBlock()) {
+      throw new CommandException("the script ends inside a transaction, which was rolled back");
+    }
+    String summary =
+        String.format(
+            Locale.ROOT,
+            "Restored %,d rows%s.",
+            rowCount,
+            mayHaveRolledBackRows ? ", less any that the script rolled back" : "");
+    if (!unvalidatedConstraints.isEmpty()) {
+      summary +=
+          " Some fail %d constraints, whose results depend on the release, the clock or the session. These are NOT VALID, and apply only to later writes:%n%s"
+              .formatted(
+                  unvalidatedConstraints.size(),
+                  String.join(System.lineSeparator(), unvalidatedConstraints));
+    }
+    if (!omittedDefinitions.isEmpty()) {
+      progress.printStep("%s", summary);
+      throw new CommandException(
+          "everything was restored, except %d definitions that only an earlier release accepted. Correct and create them:%n%s",
+          omittedDefinitions.size(), String.join(System.lineSeparator(), omittedDefinitions));
+    }
+    return summary;
+  }
+
+  private void runScriptSteps() throws IOException, InterruptedException, SQLException {
+    String sql = script.readStatement();
+    if (script.isKindbDump()) {
+      unstableDefinitions =
+          runOnConnection(() -> new UnstableDefinitions(new SqlSession(connection)));
+    }
+    for (boolean hasLoadedRows = false; sql != null; sql = script.readStatement()) {
+      if (!hasLoadedRows && sql.startsWith("COPY ")) {
         hasLoadedRows = true;
-        runSteps(bulkPlan.listEarlyDefinitions());
+        dropUnstableConstraints();
+        if (bulkPlan != null) {
+          runSteps(bulkPlan.listEarlyDefinitions());
+        }
       }
       if (bulkPlan == null || !bulkPlan.isEarlyDefinition(sql)) {
         runSteps(List.of(sql));
@@ -148,19 +202,34 @@ public final class Restore {
     if (bulkPlan != null) {
       runSteps(bulkPlan.listValidations());
     }
-    if (isInBlock()) {
-      throw new CommandException("the script ends inside a transaction, which was rolled back");
+    addDroppedConstraints();
+  }
+
+  private void dropUnstableConstraints() throws IOException, InterruptedException, SQLException {
+    UnstableDefinitions definitions = unstableDefinitions;
+    if (definitions == null || isInBlock()) {
+      return;
     }
-    if (!omittedDefinitions.isEmpty()) {
-      throw new CommandException(
-          "everything was restored, except %d definitions that only release 0.2.0 accepted. Correct and create them:%n%s",
-          omittedDefinitions.size(), String.join(System.lineSeparator(), omittedDefinitions));
+    for (UnstableDefinitions.Constraint constraint :
+        runOnConnection(() -> definitions.listConstraints(script.hasTestedChecks()))) {
+      runSteps(List.of(constraint.removal()));
+      droppedConstraints.add(constraint);
     }
-    return String.format(
-        Locale.ROOT,
-        "Restored %,d rows%s.",
-        rowCount,
-        mayHaveRolledBackRows ? ", less any that the script rolled back" : "");
+  }
+
+  private void addDroppedConstraints() throws IOException, InterruptedException, SQLException {
+    while (!droppedConstraints.isEmpty()) {
+      UnstableDefinitions.Constraint constraint = droppedConstraints.removeFirst();
+      progress.printStep("%s", constraint.addition().lines().findFirst().orElse(""));
+      try {
+        runStatement(constraint.addition());
+      } catch (SQLException exception) {
+        if (!matchesSqlState(ROW_ERROR, exception)) {
+          throw new CommandException("%s failed: %s", constraint.addition(), exception.getMessage());
+        }
+        tolerateViolation(constraint.addition(), constraint.isCheck(), exception);
+      }
+    }
   }
 
   private void runSteps(List<String> statements)
@@ -175,21 +244,46 @@ public final class Restore {
     }
   }
 
-  /** Continues after a definition of release 0.2.0, so that the later constraints are restored. */
-  private void handleFailure(String sql, SQLException exception) throws SQLException {
+  /** Continues after a definition of an earlier release, so that the later ones are restored. */
+  private void handleFailure(String sql, SQLException exception)
+      throws IOException, InterruptedException, SQLException {
     boolean isOlderDefinition =
         (hasOlderRules || sql.endsWith(DumpMarkers.CHANGED_EXPRESSION))
-            && SEPARATE_DEFINITION.matcher(sql).lookingAt();
-    if (!isOlderDefinition
-        || bulkPlan != null
-        || !EXPRESSION_ERROR.matcher(String.valueOf(exception.getSQLState())).lookingAt()
-        || isInBlock()) {
+            && SEPARATE_DEFINITION.matcher(sql).lookingAt()
+            && matchesSqlState(EXPRESSION_ERROR, exception);
+    boolean isUnstableDefinition =
+        unstableDefinitions != null
+            && unstableDefinitions.isUnstableDefinition(sql)
+            && matchesSqlState(ROW_ERROR, exception);
+    if (!(isOlderDefinition || isUnstableDefinition) || isInBlock() || bulkPlan != null) {
       throw new CommandException(
           "the statement that ends at line %d failed: %s",
           script.getLineNumber(), exception.getMessage());
     }
-    omittedDefinitions.add(
-        "line %d: %s%n  %s".formatted(script.getLineNumber(), sql, exception.getMessage()));
+    if (isOlderDefinition) {
+      omittedDefinitions.add(
+          "line %d: %s%n  %s".formatted(script.getLineNumber(), sql, exception.getMessage()));
+    } else {
+      tolerateViolation(sql, "23503".equals(exception.getSQLState()), exception);
+    }
+  }
+
+  /** Creates the definition {@code sql} as NOT VALID if it has that form, or else omits it. */
+  private void tolerateViolation(String sql, boolean acceptsNotValid, SQLException violation)
+      throws IOException, InterruptedException, SQLException {
+    String description = "%s%n  %s".formatted(sql, violation.getMessage());
+    if (acceptsNotValid) {
+      runSteps(List.of(sql + " NOT VALID"));
+      unvalidatedConstraints.add(description);
+    } else if (bulkPlan == null) {
+      omittedDefinitions.add(description);
+    } else {
+      throw new CommandException("%s", description);
+    }
+  }
+
+  private static boolean matchesSqlState(Pattern prefix, SQLException exception) {
+    return prefix.matcher(SqlSession.getSqlState(exception)).lookingAt();
   }
 
   private void runStatement(String sql) throws IOException, InterruptedException, SQLException {

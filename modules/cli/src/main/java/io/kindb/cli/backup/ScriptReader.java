@@ -31,6 +31,8 @@ final class ScriptReader implements Closeable {
   private final StatementSplitter splitter = new StatementSplitter();
   private boolean footerExpected;
   private boolean hasStatement;
+  private boolean isKindbDump;
+  private boolean hasTestedChecks;
 
   ScriptReader(Source source) throws IOException {
     try (var probe = new LineReader(source.openStream())) {
@@ -46,6 +48,16 @@ final class ScriptReader implements Closeable {
 
   long getLineNumber() {
     return lines.getLineNumber();
+  }
+
+  /** Returns whether the lines read so far have {@link DumpFormat#HEADER}. */
+  boolean isKindbDump() {
+    return isKindbDump;
+  }
+
+  /** Returns whether the lines read so far have {@link DumpFormat#TESTED_CHECKS}. */
+  boolean hasTestedChecks() {
+    return hasTestedChecks;
   }
 
   /** Returns the next statement without its semicolon, or null at the end of the script. */
@@ -115,6 +127,9 @@ final class ScriptReader implements Closeable {
             "this version cannot restore a file that starts with '%s'", line);
       }
       footerExpected = true;
+      isKindbDump = true;
+    } else if (line.equals(DumpFormat.TESTED_CHECKS)) {
+      hasTestedChecks = true;
     } else if (line.equals(POSTGRES_HEADER)) {
       footerExpected = true;
     } else if (line.equals(DumpFormat.FOOTER) || line.equals(POSTGRES_FOOTER)) {

@@ -36,7 +36,7 @@ final class SessionDependentChecks {
   private static final String UNSTABLE_TYPES_QUERY =
       "SELECT oid FROM pg_catalog.pg_type WHERE format_type(CASE typtype WHEN 'd' THEN typbasetype ELSE oid END, NULL) ~ ' with time zone|^interval|^tsquery'";
 
-  private static final Pattern SEARCH_EXPRESSION = Pattern.compile("to_tsvector|tsquery|ts_rank");
+  static final Pattern SEARCH_EXPRESSION = Pattern.compile("to_tsvector|tsquery|ts_rank");
 
   /** The form with one argument, which reads the current date. */
   private static final String CURRENT_AGE =
@@ -163,6 +163,11 @@ final class SessionDependentChecks {
             || TIME_EXPRESSION.matcher(expression).find()
             || SEARCH_EXPRESSION.matcher(expression).find()
             || readsSessionValue(expression));
+  }
+
+  static boolean readsClockOrSession(String expression) {
+    return readsSessionValue(expression)
+        || CURRENT_TIME.matcher(expression).results().anyMatch(match -> match.group(1) == null);
   }
 
   private static boolean readsSessionValue(String expression) {
