@@ -16,6 +16,6 @@ In a rolling upgrade of three nodes with writes through both releases, the count
 
 **Cost.** One rebuild of each such index. A comparison of a `tsquery` column scans.
 
-**Open.** A key on `tsquery` still distinguishes weights. A new encoding would make the primary keys of 0.4.0 unreachable. A second stored type for new columns would avoid that, but a dump of rows that differ only in weights would no longer restore.
+**Keys** were [fixed later](search-query-key-disagreed-with-equality.md). A key on `tsquery` distinguishes weights. A new encoding would make the primary keys of 0.4.0 unreachable. A second stored type for new columns would avoid that, but a dump of rows that differ only in weights would no longer restore.
 
-**Tests.** Three of `ExpressionCompatibilityTest`, the script `search_query_equality.test`, and `DefinitionUpgradeTest.rebuildsASearchIndexOnceEvenAfterARename`. `uniqueKeyOfSearchQueriesIgnoresWeights` is an expected failure.
+**Tests.** Three of `ExpressionCompatibilityTest`, the script `search_query_equality.test`, and `DefinitionUpgradeTest.rebuildsASearchIndexOnceEvenAfterARename`.

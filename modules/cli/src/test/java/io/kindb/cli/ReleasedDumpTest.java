@@ -71,7 +71,8 @@ class ReleasedDumpTest {
     assertThat(queryValue(ROW_COUNT_QUERY)).isEqualTo("2 2 3 3");
     assertThat(queryValue(CHECKS_QUERY + "false")).isEqualTo(VIOLATED_CHECKS);
     assertThat(queryValue(CHECKS_QUERY + "true")).isEqualTo("has_words positive short");
-    assertThatThrownBy(() -> session.execute("INSERT INTO alerts (id, p, q) VALUES (3, 'a', 'a:*')"))
+    assertThatThrownBy(
+            () -> session.execute("INSERT INTO alerts (id, p, q) VALUES (3, 'a', 'a:*')"))
         .hasMessageContaining("different");
   }
 

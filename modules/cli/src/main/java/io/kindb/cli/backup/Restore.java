@@ -225,7 +225,8 @@ public final class Restore {
         runStatement(constraint.addition());
       } catch (SQLException exception) {
         if (!matchesSqlState(ROW_ERROR, exception)) {
-          throw new CommandException("%s failed: %s", constraint.addition(), exception.getMessage());
+          throw new CommandException(
+              "%s failed: %s", constraint.addition(), exception.getMessage());
         }
         tolerateViolation(constraint.addition(), constraint.isCheck(), exception);
       }

@@ -118,13 +118,10 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a stored key keeps the weights, since rows of 0.4.0 may differ only in them")
-  void uniqueKeyOfSearchQueriesIgnoresWeights() {
-    client.executeQuery("CREATE TABLE alerts (query tsquery UNIQUE)");
-
+  void refusesAUniqueKeyOfSearchQueries() {
     assertFails(
-        SqlState.UNIQUE_VIOLATION,
-        () -> client.executeQuery("INSERT INTO alerts VALUES ('rat'), ('rat:A')"));
+        SqlState.FEATURE_NOT_SUPPORTED,
+        () -> client.executeQuery("CREATE TABLE alerts (query tsquery UNIQUE)"));
   }
 
   @Test

@@ -16,4 +16,10 @@ public record BoundColumn(int index, SqlType type, int typeModifier) implements 
     return new BoundColumn(
         offset + column.id(), SqlType.of(column.type()), column.type().modifier());
   }
+
+  /** As {@link #of}, with the equality of the column's stored keys. */
+  public static BoundColumn ofKey(Column column, int offset) {
+    return new BoundColumn(
+        offset + column.id(), SqlType.of(column.type()).getKeyType(), column.type().modifier());
+  }
 }

@@ -50,7 +50,8 @@ final class Casts {
   static @Nullable Cast findCast(SqlType source, SqlType target) {
 
     // Two definitions of one enum meet while a change of it is rolled out.
-    if (source == target || (source.findEnumType() != null && source.getOid() == target.getOid())) {
+    if (source.getKeyType() == target.getKeyType()
+        || (source.findEnumType() != null && source.getOid() == target.getOid())) {
       return new Cast(CastContext.IMPLICIT, IDENTITY);
     }
     if (source == SqlType.UNKNOWN) {

@@ -220,6 +220,9 @@ public final class ComparisonBinder {
     if (type == null || !type.isComparable()) {
       throw CallResolver.createUndefinedError(operator.getSymbol(), List.of(left, right));
     }
+    if (left == SqlType.TSQUERY_KEY || right == SqlType.TSQUERY_KEY) {
+      return SqlType.TSQUERY_KEY;
+    }
     if (type == SqlType.REAL
         && left != right
         && left != SqlType.UNKNOWN

@@ -29,7 +29,9 @@ final class OverloadResolver {
   /** Returns the best overloads: none if no overload applies, several if the call is ambiguous. */
   static List<Signature> findBestOverloads(
       List<Signature> overloads, List<SqlType> argumentTypes, boolean isOperator) {
-    var resolver = new OverloadResolver(overloads, argumentTypes);
+    var resolver =
+        new OverloadResolver(
+            overloads, argumentTypes.stream().map(SqlType::getDeclaredType).toList());
     if (isOperator) {
       List<SqlType> assumedTypes = resolver.assumeKnownType();
       resolver.keepIfAny(signature -> signature.parameterTypes().equals(assumedTypes));

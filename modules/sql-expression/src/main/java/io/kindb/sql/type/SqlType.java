@@ -62,6 +62,14 @@ public final class SqlType {
   public static final SqlType INET = defineScalar(TypeKind.INET);
   public static final SqlType TSVECTOR = defineScalar(TypeKind.TSVECTOR);
   public static final SqlType TSQUERY = defineScalar(TypeKind.TSQUERY);
+
+  /**
+   * A {@code tsquery} in a column of a key. As in the stored key, its equality and order
+   * distinguish weights and prefix flags. No name or OID resolves to this type.
+   */
+  public static final SqlType TSQUERY_KEY =
+      new SqlType(TypeKind.TSQUERY, TSQUERY.oid, TSQUERY.internalName, TSQUERY.sqlName);
+
   public static final SqlType REGCONFIG = defineScalar(TypeKind.REGCONFIG);
   public static final SqlType NAME = defineScalar(TypeKind.NAME);
   public static final SqlType INTERNAL_CHAR = defineScalar(TypeKind.INTERNAL_CHAR);
@@ -265,6 +273,16 @@ public final class SqlType {
   /** Returns whether the stored key of a value follows its SQL equality and order. */
   public boolean hasOrderedKey() {
     return getScalarType() != JSONB && getScalarType() != TSQUERY;
+  }
+
+  /** Returns the type whose equality is that of this type's stored keys. */
+  public SqlType getKeyType() {
+    return this == TSQUERY ? TSQUERY_KEY : this;
+  }
+
+  /** The inverse of {@link #getKeyType}. */
+  public SqlType getDeclaredType() {
+    return this == TSQUERY_KEY ? TSQUERY : this;
   }
 
   /** Returns whether the type has equality and order. */

@@ -122,8 +122,10 @@ public final class ValueOrder {
       case JSONB ->
           left.equals(right) ? 0 : JsonOrder.compare(JsonText.parse(left), JsonText.parse(right));
       case TSQUERY ->
-          compareCodePoints(
-              TsQueryFormats.stripOperandFlags(left), TsQueryFormats.stripOperandFlags(right));
+          type == SqlType.TSQUERY_KEY
+              ? compareCodePoints(left, right)
+              : compareCodePoints(
+                  TsQueryFormats.stripOperandFlags(left), TsQueryFormats.stripOperandFlags(right));
       case JSON -> throw createIncomparableError();
       default -> compareCodePoints(left, right);
     };

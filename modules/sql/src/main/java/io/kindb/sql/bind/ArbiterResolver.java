@@ -76,7 +76,17 @@ record ArbiterResolver(TableSchema table, Scope scope) {
   }
 
   private static Set<BoundExpression> bindParts(ClauseBinder binder, IndexKey key) {
-    return key.parts().stream().map(binder::bindExpression).collect(Collectors.toSet());
+    return key.parts().stream()
+        .map(binder::bindExpression)
+        .map(ArbiterResolver::eraseKeyType)
+        .collect(Collectors.toSet());
+  }
+
+  /** An index binds its columns with their declared types. */
+  private static BoundExpression eraseKeyType(BoundExpression part) {
+    return part instanceof BoundColumn column
+        ? new BoundColumn(column.index(), column.type().getDeclaredType(), column.typeModifier())
+        : part;
   }
 
   private Predicate<Index> createMatcher(DmlStatement.OnConflict clause) {

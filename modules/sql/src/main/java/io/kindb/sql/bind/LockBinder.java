@@ -105,7 +105,8 @@ final class LockBinder {
     for (JoinTree.Stored stored : tables) {
       Table table = stored.source().table().getTable();
       for (int columnId : table.primaryKeyColumnIds()) {
-        BoundColumn column = BoundColumn.of(table.columns().get(columnId), stored.range().start());
+        BoundColumn column =
+            BoundColumn.ofKey(table.columns().get(columnId), stored.range().start());
         keys.add(new RowOrder.Key(column.index(), column.type(), false, false));
       }
     }

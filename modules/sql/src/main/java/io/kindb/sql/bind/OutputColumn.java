@@ -2,6 +2,7 @@ package io.kindb.sql.bind;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ddl.SearchQueryKeys;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
@@ -37,7 +38,9 @@ public record OutputColumn(
             column ->
                 new OutputColumn(
                     column.name(),
-                    BoundColumn.of(column, offset),
+                    SearchQueryKeys.isKeyColumn(table, column)
+                        ? BoundColumn.ofKey(column, offset)
+                        : BoundColumn.of(column, offset),
                     table.id(),
                     table.getOid(),
                     column.id() + 1,

@@ -280,6 +280,9 @@ public final class DdlExecutor {
     new GrantCommands(draft).adaptGrants();
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     ActionTargetRules.checkChange(draft.getBase(), draft.getClusterCatalog());
+    if (!DumpMarkers.isLoadingDump(context)) {
+      SearchQueryKeys.checkChange(draft.getBase(), draft.getClusterCatalog());
+    }
     if (PublicationCommands.usesReplication(draft.getClusterCatalog())) {
       draft.checkFeature(ClusterFeature.LOGICAL_REPLICATION, "logical replication");
     }

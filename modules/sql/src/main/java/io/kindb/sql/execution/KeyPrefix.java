@@ -59,7 +59,7 @@ public record KeyPrefix(List<Column> columns, List<KeyValues> values) {
                         .findCandidateCache()
                         .listDistinctValues(
                             multiple,
-                            SqlType.of(columns.get(index).type()),
+                            SqlType.of(columns.get(index).type()).getKeyType(),
                             multiple.evaluateCandidates(frame, row),
                             frame));
         case KeyValues.Null _ -> {}

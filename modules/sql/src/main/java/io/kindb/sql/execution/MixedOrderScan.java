@@ -63,7 +63,9 @@ public record MixedOrderScan(IndexScan scan, Column column) implements Operator 
     private final ScanRange range;
     private final RowOrder groupOrder =
         new RowOrder(
-            List.of(new RowOrder.Key(column.id(), SqlType.of(column.type()), false, false)));
+            List.of(
+                new RowOrder.Key(
+                    column.id(), SqlType.of(column.type()).getKeyType(), false, false)));
     private Supplier<RowSource> remainder;
     private int pageSize;
     private boolean endsWithNullGroup;

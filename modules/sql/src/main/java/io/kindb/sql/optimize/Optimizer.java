@@ -277,7 +277,7 @@ public final class Optimizer {
     return new Distinct(
         joined,
         table.primaryKeyColumnIds().stream()
-            .map(id -> BoundColumn.of(table.columns().get(id), 0))
+            .map(id -> BoundColumn.ofKey(table.columns().get(id), 0))
             .toList(),
         TargetGrouping.startsWithTarget(joined)
             || TargetGrouping.hasOneRowPerTarget(context, source.tree(), source.conjuncts()));
