@@ -1,12 +1,17 @@
 package io.kindb.storage.rocksdb;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.storage.Storage;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ChecksumType;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
@@ -46,6 +51,13 @@ final class RocksConfiguration implements AutoCloseable {
    */
   private static final int TABLE_FORMAT_VERSION = 7;
 
+  /**
+   * Erases all cached blocks of a file that a compaction has deleted. Otherwise they stay until the
+   * cache is full, which takes hours under a moderate load. See
+   * journal/bugs/resident-memory-kept-growing.md.
+   */
+  private static final int UNCACHE_AGGRESSIVENESS = 10_000;
+
   private final Filter filter = new BloomFilter(10);
   private final Cache cache;
   private final Options options;
@@ -60,7 +72,7 @@ final class RocksConfiguration implements AutoCloseable {
             /* estimatedEntryCharge= */ 0,
             /* numShardBits= */ -1,
             /* strictCapacityLimit= */ false);
-    options = new Options();
+    options = createOptions();
     options
         .setCreateIfMissing(true)
         .setSstFileManager(fileManager)
@@ -136,6 +148,19 @@ final class RocksConfiguration implements AutoCloseable {
         .setPartitionFilters(true)
         .setCacheIndexAndFilterBlocks(true)
         .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  /** The Java API has no setter for {@code uncache_aggressiveness}. */
+  private static Options createOptions() {
+    var properties = new Properties();
+    properties.setProperty("uncache_aggressiveness", Integer.toString(UNCACHE_AGGRESSIVENESS));
+    try (var databaseOptions = new DBOptions();
+        ColumnFamilyOptions familyOptions =
+            requireNonNull(
+                ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties),
+                () -> "RocksDB rejects properties=" + properties)) {
+      return new Options(databaseOptions, familyOptions);
+    }
   }
 
   private static SstFileManager createFileManager() {

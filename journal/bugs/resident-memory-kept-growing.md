@@ -1,0 +1,28 @@
+# Resident memory kept growing
+
+**Found by** a model developer, in a soak of the mix.
+
+**Symptom.** A 1 GB node at 300 requests/s still grew by 0.3 MiB a minute in its second hour, outside the JVM.
+
+**Cause.** It was no leak. A thread logged `mallinfo2` and RocksDB's properties: the memory in use apart from the block cache and the memtables stayed at 117 to 125 MiB, and the table readers took under 0.1 MiB. Two things grew:
+
+- The block cache evicts only when it is full, so it kept the blocks of every file that a compaction had deleted. At that rate it needs hours to fill.
+- Once it was full, the free space in glibc's arenas grew on. glibc returns only the top of an arena.
+
+**Fix.** `uncache_aggressiveness` erases the blocks of a deleted file, and the JVM calls `malloc_trim` every 30 s.
+
+Three nodes of one cluster ran with different settings, at 3,000 requests/s on a million rows, once, on busy CPUs. Twelve minutes have the requests of the soak's two hours. The third node trimmed every 10 s.
+
+| Anonymous resident MiB (block cache) after minutes | 2 | 6 | 10 | 14 | 18 |
+|---|--:|--:|--:|--:|--:|
+| Before | 712 (42) | 740 (62) | 760 (93) | 793 (116, full) | 808 (116) |
+| Blocks erased | 699 (31) | 717 (39) | 732 (61) | 743 (26) | 752 (47) |
+| Blocks erased, and trimmed | 689 (32) | 703 (44) | 717 (67) | 709 (49) | 713 (55) |
+
+The cache still rises while the current files are read, and falls at their compaction.
+
+**Wrong guess.** I first took RocksDB's suggested value of 300. It gives up on a file once few of its blocks prove to be cached, which is the usual case behind the memory tier.
+
+**Cost.** One cache lookup for each block of a deleted file, on a background thread, and page faults for the memory that is used again after a trim. Neither was timed.
+
+**Test.** `BlockCacheTest`. No test covers the trim.
