@@ -6,6 +6,7 @@ import io.kindb.replication.DiskUsage;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.snapshot.DiskMeasurement;
 import io.kindb.replication.snapshot.DiskReservations;
+import io.kindb.replication.snapshot.OverdraftFile;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
@@ -30,14 +31,18 @@ public final class DiskMonitor {
   private final NodeServices node;
   private final EventLoop loop;
   private final DiskReservations reservations;
+  private final OverdraftFile overdraftFile;
   private Runnable stateListener = () -> {};
   private DiskState loggedState = DiskState.SUFFICIENT;
   private long retainedWalBytes;
 
-  public DiskMonitor(NodeServices node) {
+  /** Blocks to save the baseline of a full disk, before any catch-up is admitted. */
+  public DiskMonitor(NodeServices node, OverdraftFile overdraftFile) {
     this.node = node;
+    this.overdraftFile = overdraftFile;
     loop = node.runtime().getEventLoop(0);
     reservations = node.diskReservations();
+    overdraftFile.saveBaselineBytes(reservations.findBaselineBytes());
   }
 
   /** Blocks. */
@@ -99,6 +104,7 @@ public final class DiskMonitor {
     reservations.finishMeasurement(
         measureDisk(node.runtime().getDisk(), node.storage(), node.options()), reclaimableBytes);
     node.storage().limitCompactionSpace(Math.max(0, reservations.computeUnreservedBytes()));
+    overdraftFile.saveBaselineBytes(reservations.findBaselineBytes());
     return Unit.VALUE;
   }
 

@@ -17,6 +17,7 @@ import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.snapshot.CatchUpThrottle;
 import io.kindb.replication.snapshot.DiskMeasurement;
 import io.kindb.replication.snapshot.DiskReservations;
+import io.kindb.replication.snapshot.OverdraftFile;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.replication.store.DivergenceMarkers;
@@ -64,6 +65,7 @@ public final class ReplicationNode implements AutoCloseable {
       RecoveredStore store) {
     this.invalidStoreListener = invalidStoreListener;
     DiskMeasurement measurement = DiskMonitor.measureDisk(runtime.getDisk(), storage, options);
+    var overdraftFile = new OverdraftFile(runtime.getDisk());
     services =
         new NodeServices(
             runtime,
@@ -73,11 +75,11 @@ public final class ReplicationNode implements AutoCloseable {
             store.identity(),
             new DivergenceMarkers(runtime.getDisk()),
             new CatchUpThrottle(runtime.getEventLoops().size()),
-            new DiskReservations(measurement),
+            new DiskReservations(measurement, overdraftFile.findBaselineBytes()),
             factory,
             this::invalidate);
     identity = store.identity();
-    diskMonitor = new DiskMonitor(services);
+    diskMonitor = new DiskMonitor(services, overdraftFile);
     monitor = new PeerMonitor(runtime, options, store, storage, this::handleRollback);
     hosts =
         runtime.getEventLoops().stream()

@@ -24,7 +24,8 @@ public enum DiskPriority {
 
   /**
    * Returns whether a store may grow by {@code growthBytes}. A full disk must still receive the
-   * deletes that free it, however far it is below its reserve, so a catch-up may add a little.
+   * deletes that free it, however far it is below its reserve, so a catch-up may add a little, and
+   * may always shrink the store.
    *
    * @param overdraftBytes what catch-ups have added since the disk became full
    */
@@ -34,7 +35,7 @@ public enum DiskPriority {
       case NEW_REPLICA -> newUsage.computeState(state) == DiskState.SUFFICIENT;
       case CATCH_UP ->
           newUsage.computeBytesAboveReserve() >= 0
-              || overdraftBytes + growthBytes <= usage.baseReserveBytes() / 8;
+              || growthBytes <= Math.max(0, usage.baseReserveBytes() / 8 - overdraftBytes);
       case REQUIRED -> true;
     };
   }

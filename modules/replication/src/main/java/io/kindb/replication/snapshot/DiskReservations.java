@@ -58,15 +58,34 @@ public final class DiskReservations {
   private long entryBytesAtBegin;
 
   /**
-   * The growth of the store by admitted bytes while the disk is full, less what was freed. It may
-   * be negative, since a replaced replica can be freed before its successor is installed.
+   * The size of the store without the bytes that were admitted while the disk was full. What the
+   * store has above it is the overdraft. That may be negative, since a replaced replica can be
+   * freed before its successor is installed.
    */
-  private long overdraftBytes;
+  private long baselineBytes;
+
+  /** The log may hold bytes that an earlier process has admitted, so all growth is overdraft. */
+  private boolean isBaselineInherited;
 
   public DiskReservations(DiskMeasurement measurement) {
+    this(measurement, /* savedBaselineBytes= */ null);
+  }
+
+  /** {@code savedBaselineBytes} is the last {@link #findBaselineBytes} of the previous process. */
+  public DiskReservations(DiskMeasurement measurement, @Nullable Long savedBaselineBytes) {
     this.measurement = measurement;
     usage = measurement.computeUsage(/* reclaimableBytes= */ 0);
-    state = usage.computeState(DiskState.SUFFICIENT);
+    state = usage.computeState(savedBaselineBytes == null ? DiskState.SUFFICIENT : DiskState.FULL);
+    baselineBytes = usage.dataBytes();
+    if (savedBaselineBytes != null && state == DiskState.FULL) {
+      baselineBytes = savedBaselineBytes;
+      isBaselineInherited = true;
+    }
+  }
+
+  /** Returns the size from which the overdraft is counted, or null unless the disk is full. */
+  public synchronized @Nullable Long findBaselineBytes() {
+    return state == DiskState.FULL ? baselineBytes : null;
   }
 
   public synchronized DiskReport getReport() {
@@ -105,8 +124,12 @@ public final class DiskReservations {
     }
     reservationsByFileId.values().removeIf(held -> held.isDeleted && held.isInstallationMeasured);
     long growthBytes = newMeasurement.storageSize().dataBytes() - usage.dataBytes();
-    overdraftBytes =
-        state == DiskState.FULL ? overdraftBytes + Math.min(admittedBytes, growthBytes) : 0;
+    if (state != DiskState.FULL) {
+      baselineBytes = newMeasurement.storageSize().dataBytes();
+      isBaselineInherited = false;
+    } else if (!isBaselineInherited) {
+      baselineBytes += Math.max(0, growthBytes - admittedBytes);
+    }
     measurement = newMeasurement;
     reclaimableWalBytes = walBytes;
     isWalSpaceNeeded &= walBytes > 0;
@@ -218,7 +241,7 @@ public final class DiskReservations {
     for (Reservation reservation : reservationsByFileId.values()) {
       growthBytes += reservation.getUnmeasuredDataBytes();
     }
-    if (!priority.allowsGrowth(usage, state, overdraftBytes, growthBytes)) {
+    if (!priority.allowsGrowth(usage, state, computeOverdraftBytes(), growthBytes)) {
       return false;
     }
     long missingBytes = minFreeBytes - computeUnreservedBytes();
@@ -230,9 +253,13 @@ public final class DiskReservations {
   private boolean fitsAlone(Request request, long stagedBytes) {
     long installedBytes = request.computeInstalledBytes(stagedBytes);
     return request.priority.allowsGrowth(
-            usage, state, overdraftBytes, installedBytes - request.replacedBytes)
+            usage, state, computeOverdraftBytes(), installedBytes - request.replacedBytes)
         && usage.freeBytes() - stagedBytes - installedBytes
             >= request.priority.computeMinFreeBytes(usage.baseReserveBytes());
+  }
+
+  private long computeOverdraftBytes() {
+    return usage.dataBytes() - baselineBytes;
   }
 
   private void recordRefusal(Request request, long stagedBytes) {

@@ -7,11 +7,16 @@ import io.kindb.simulator.runtime.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No repair, move or catch-up overflows the disk of its recipient. */
 class DiskReservationTest {
   private static final int MEGABYTE = 1_000_000;
   private static final int TENANT_COUNT = 64;
+
+  /** An eighth of the base reserve of a simulated node. */
+  private static final int MAX_OVERDRAFT_BYTES = 32 << 10;
 
   @Test
   void repairTakesOnlyWhatFitsAndResumesWithMoreSpace() {
@@ -72,6 +77,31 @@ class DiskReservationTest {
 
     assertThat(disks.queryProblems()).doesNotContain("disk", "catching up");
     disks.insertRows(0).requireSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_000, 5_000})
+  void restartsDoNotRenewTheOverdraft(int uptimeMillis) {
+    var disks = new FiniteDiskCluster(1, 3);
+    disks.loadRows(TENANT_COUNT, 4 * MEGABYTE);
+    disks.runFor(10_000);
+    long freeBytes = disks.cluster.getMachine(2).getDisk().getFreeBytes();
+    disks.setCapacity(2, SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES - freeBytes + 2 * MEGABYTE);
+    disks.cluster.killNode(2);
+    disks.loadRows(TENANT_COUNT, MEGABYTE / 2);
+    disks.cluster.startNode(2);
+    disks.runFor(20_000);
+    long dataBytes = measureDataBytes(disks, 2);
+
+    for (int restartCount = 0; restartCount < 8; restartCount++) {
+      disks.cluster.killNode(2);
+      disks.cluster.startNode(2);
+      disks.runFor(uptimeMillis);
+    }
+    disks.runFor(10_000);
+
+    assertThat(disks.queryProblems()).contains("full disk", "catching up");
+    assertThat(measureDataBytes(disks, 2) - dataBytes).isLessThan(MAX_OVERDRAFT_BYTES);
   }
 
   @Test
@@ -149,5 +179,9 @@ class DiskReservationTest {
       assertThat(disks.query("SELECT 1 FROM kindb.partitions WHERE state = 'moving'")).isEmpty();
     }
     assertThat(disks.queryReplicaCount(smallIndex)).isEqualTo(replicaCount);
+  }
+
+  private static long measureDataBytes(FiniteDiskCluster disks, int nodeIndex) {
+    return disks.cluster.getMachine(nodeIndex).getProcess().getStorage().measureSize().dataBytes();
   }
 }
