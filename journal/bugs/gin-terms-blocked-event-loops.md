@@ -15,6 +15,6 @@ A commit that waits for a worker does not vote no when it is overdue, since its 
 
 **Cost.** A statement with more than 64 kB of documents loses its insert plan, and the error of a later row's index expression has no `COPY` line.
 
-**Not covered.** These still compute on the loop: a SET NULL of a column in a GIN index, a search of a block's own writes, an undo's check of a restored row, and the generated columns of an import's stream and of rows that change during a rewrite.
+**Not covered.** These still compute on the loop: a search of a block's own writes, and the generated columns of an import's stream and of rows that change during a rewrite. SET NULL and undo were [fixed later](set-null-and-undo-computed-terms-on-the-loop.md).
 
 **Test.** `IndexWorkTest`, which measures a task by its allocation: 50 to 160 MB before, and at most 11 MB now.

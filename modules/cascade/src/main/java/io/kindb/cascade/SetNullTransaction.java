@@ -8,6 +8,7 @@ import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.lock.LockContext;
 import io.kindb.kvclient.lock.LockSettings;
@@ -118,20 +119,27 @@ final class SetNullTransaction {
             lockResults -> {
               var results = new ArrayList<>(Collections.nCopies(targets.size(), Result.CONFLICT));
               var request = new CommitRequest(tag);
+              var updates = new ArrayList<SetNullWrites.Update>();
               Iterator<LockResult> remainingLocks = lockResults.iterator();
               indexesByRowKey.forEach(
                   (rowKey, index) -> {
                     Step step = targets.get(index).step;
                     results.set(
                         index,
-                        addUpdate(request, edges.get(index), rowKey, step, remainingLocks.next()));
+                        addUpdate(updates, edges.get(index), rowKey, step, remainingLocks.next()));
                   });
-              return commitUpdates(request, results);
+              return IndexWork.forEach(
+                      gateway.loop(),
+                      updates,
+                      SetNullWrites.Update::estimateKeyWork,
+                      SetNullWrites.Update::computeWrites,
+                      (update, writes) -> addWrites(request, update.row(), writes))
+                  .then(_ -> commitUpdates(request, results));
             });
   }
 
   private Result addUpdate(
-      CommitRequest request, Edge edge, byte[] rowKey, Step step, LockResult lock) {
+      List<SetNullWrites.Update> updates, Edge edge, byte[] rowKey, Step step, LockResult lock) {
     if (lock.status() == LockResult.Status.BUSY) {
       return Result.CONFLICT;
     }
@@ -139,15 +147,20 @@ final class SetNullTransaction {
     if (row == null) {
       return Result.STALE;
     }
-    request.addCondition(
-        new Condition.RowLive(
-            row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
-    var writes =
-        SetNullWrites.computeWrites(
+    updates.add(
+        SetNullWrites.Update.create(
             edge,
             row,
             Row.generateStamp(gateway.loop().getRandom()),
-            gateway.wallClockMicros().getAsLong());
+            gateway.wallClockMicros().getAsLong()));
+    return Result.CLEARED;
+  }
+
+  private void addWrites(CommitRequest request, Row row, SetNullWrites writes) {
+    byte[] rowKey = row.key();
+    request.addCondition(
+        new Condition.RowLive(
+            rowKey, LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
     writes.writes().forEach(request::addWrite);
     if (gateway.clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES)) {
       request
@@ -157,7 +170,6 @@ final class SetNullTransaction {
     } else if (gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {
       request.addDeleteIntent(rowKey, cascadeId, /* roleId= */ 0).nulledKeys().add(rowKey);
     }
-    return Result.CLEARED;
   }
 
   /** Yields {@code results} with the outcome of {@code request} in place of {@code CLEARED}. */

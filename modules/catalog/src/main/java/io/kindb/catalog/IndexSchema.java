@@ -207,6 +207,12 @@ public final class IndexSchema {
     return index.isInverted() || byteCount > MAX_INLINE_WORK ? byteCount : 0;
   }
 
+  /** Returns the work of {@link #computeEntryChanges} for an update that keeps the primary key. */
+  public long estimateChangeWork(@Nullable Object[] oldValues, @Nullable Object[] newValues) {
+    long work = estimateKeyWork(oldValues) + estimateKeyWork(newValues);
+    return work > 0 && index.isInverted() && hasSameValues(oldValues, newValues) ? 0 : work;
+  }
+
   /** Returns the sum for {@code indexes}, or 0 for an absent row. */
   public static long estimateKeyWork(
       List<IndexSchema> indexes, @Nullable Object @Nullable [] rowValues) {
@@ -230,8 +236,12 @@ public final class IndexSchema {
   private boolean hasSameInputs(Row oldRow, Row newRow) {
     return Arrays.equals(oldRow.key(), newRow.key())
         && keyCodec.computeReferenceId(oldRow) == keyCodec.computeReferenceId(newRow)
-        && index.columnIds().stream()
-            .allMatch(id -> Objects.deepEquals(oldRow.values()[id], newRow.values()[id]));
+        && hasSameValues(oldRow.values(), newRow.values());
+  }
+
+  private boolean hasSameValues(@Nullable Object[] oldValues, @Nullable Object[] newValues) {
+    return index.columnIds().stream()
+        .allMatch(id -> Objects.deepEquals(oldValues[id], newValues[id]));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowEvent;
 import io.kindb.partition.protocol.RowMove;
+import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.DeleteLog;
@@ -128,13 +129,22 @@ public final class PendingMutation {
    */
   public List<byte[]> getEntryKeys(IndexSchema index, Row row) {
     long work = index.estimateKeyWork(row.values());
-    if (work == 0) {
-      return index.computeEntryKeys(row);
-    }
+    return work == 0
+        ? index.computeEntryKeys(row)
+        : getEntryKeyLoader().getEntryKeys(index, row, work);
+  }
+
+  /** Returns the writes of {@code update}, or null if they are a {@linkplain #hasMisses miss}. */
+  public @Nullable SetNullWrites findSetNullWrites(SetNullWrites.Update update) {
+    long work = update.estimateKeyWork();
+    return work == 0 ? update.computeWrites() : getEntryKeyLoader().findSetNullWrites(update, work);
+  }
+
+  private EntryKeyLoader getEntryKeyLoader() {
     if (entryKeyLoader == null) {
       entryKeyLoader = new EntryKeyLoader();
     }
-    return entryKeyLoader.getEntryKeys(index, row, work);
+    return entryKeyLoader;
   }
 
   /**

@@ -7,7 +7,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * No event loop computes the terms of large documents. The measure of work is allocation: the terms
@@ -100,8 +100,6 @@ class IndexWorkTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      "a SET NULL step computes the old and the new terms of its row on the event loop")
   void setNullOfAnIndexedColumnComputesTermsOnWorkers() {
     client.query("CREATE TABLE ranks (id int PRIMARY KEY); INSERT INTO ranks VALUES (0)");
     client.query(
@@ -109,6 +107,43 @@ class IndexWorkTest extends TwoClientTestBase {
     client.query("CREATE INDEX ON documents USING gin (rank, to_tsvector('english', body))");
 
     runWithinTaskLimit("DELETE FROM ranks");
+
+    assertThat(countRows("documents WHERE rank IS NULL")).isEqualTo(2);
+  }
+
+  /** With the first key the steps run within the commit, and with the second after it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"owner_id, id", "id"})
+  void setNullOutlastsSlowWorkers(String primaryKey) {
+    client.query(
+        """
+        CREATE TABLE tags (owner_id int, id int, PRIMARY KEY (owner_id, id));
+        CREATE TABLE notes (owner_id int, id int, tag_id int, body text, PRIMARY KEY (%s),
+          FOREIGN KEY (owner_id, tag_id) REFERENCES tags ON DELETE SET NULL (tag_id));
+        CREATE INDEX ON notes USING gin (owner_id, tag_id, to_tsvector('english', body));
+        INSERT INTO tags VALUES (1, 7);
+        INSERT INTO notes SELECT 1, id, 7, ' ' || body FROM documents;
+        INSERT INTO notes SELECT 1, id, 7, repeat(' ox', 5000) FROM generate_series(3, 12) id"""
+            .formatted(primaryKey));
+    IntStream.range(0, 3)
+        .forEach(index -> cluster.getMachine(index).setMaxBlockingLatencyMicros(1_500_000));
+
+    runWithinTaskLimit("DELETE FROM tags");
+
+    IntStream.range(0, 3)
+        .forEach(index -> cluster.getMachine(index).setMaxBlockingLatencyMicros(1_000));
+    assertThat(countRows("notes WHERE tag_id IS NULL")).isEqualTo(12);
+  }
+
+  @Test
+  void undoComputesTermsOnWorkers() {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query(CREATE_INDEX);
+    client.query("DELETE FROM folders");
+
+    runWithinTaskLimit("SELECT kindb.undo_delete(delete_id, true) FROM kindb.deletes");
+
+    assertThat(countRows(MATCHES + "'ox'")).isEqualTo(2);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.IndexWork;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
@@ -26,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -180,14 +182,15 @@ final class BatchAttempt {
         Slices.forEach(
                 loop,
                 group,
-                restoration -> {
-                  try {
-                    validator.accept(restoration.getNewRow().values());
-                    table.checkIndexValues(restoration.getNewRow().values());
-                  } catch (SqlException violation) {
-                    restoration.skipReason = violation.getMessage();
-                  }
-                })
+                restoration -> recordViolation(restoration, findViolation(restoration, validator)))
+            .then(
+                _ ->
+                    IndexWork.forEach(
+                        loop,
+                        group.stream().filter(Restoration::isPending).toList(),
+                        restoration -> table.estimateKeyWork(restoration.getNewRow()),
+                        restoration -> findViolation(restoration, table::checkIndexValues),
+                        BatchAttempt::recordViolation))
             .then(_ -> checkKey(table, null, group));
     for (IndexSchema index : table.getIndexes()) {
       if (index.isUnique() && index.getIndex().state() == ElementState.PUBLIC) {
@@ -195,6 +198,20 @@ final class BatchAttempt {
       }
     }
     return checked;
+  }
+
+  private static Optional<String> findViolation(
+      Restoration restoration, Consumer<@Nullable Object[]> check) {
+    try {
+      check.accept(restoration.getNewRow().values());
+      return Optional.empty();
+    } catch (SqlException violation) {
+      return Optional.ofNullable(violation.getMessage());
+    }
+  }
+
+  private static void recordViolation(Restoration restoration, Optional<String> violation) {
+    violation.ifPresent(message -> restoration.skipReason = message);
   }
 
   /** {@code index} is null for the primary key. */

@@ -169,9 +169,14 @@ public final class CascadeWrites {
    */
   boolean tryClearReference(Edge edge, Row row) {
     long stamp = Row.generateStamp(leadership.context.loop().getRandom());
-    var setNullWrites =
-        SetNullWrites.computeWrites(
-            edge, row, stamp, leadership.context.runtime().getWallClockMicros());
+    SetNullWrites setNullWrites =
+        pending.findSetNullWrites(
+            SetNullWrites.Update.create(
+                edge, row, stamp, leadership.context.runtime().getWallClockMicros()));
+    if (setNullWrites == null) {
+      // The evaluation has a miss, and is repeated.
+      return true;
+    }
     setNullWrites.writes().forEach(write -> keyBytes += write.key().length);
     for (Write write : setNullWrites.writes()) {
       if (!(write instanceof Write.RemoveEntry) && !leadership.isLocal(write.key())) {
