@@ -156,15 +156,14 @@ public final class ActionTriggers {
   private static boolean assignsUnconstrainedTimes(Table table, Trigger trigger, boolean usesUtc) {
     return !trigger.timestampColumnIds().isEmpty()
         && trigger.timestampColumnIds().stream()
-            .allMatch(columnId -> isUnconstrainedTime(table, columnId, usesUtc));
+            .allMatch(
+                columnId ->
+                    isUnconstrainedTime(table, columnId, usesUtc, /* allowsExpressions= */ false));
   }
 
-  /**
-   * Returns whether a {@link BackfillMark} can hold the column: no index or constraint reads it.
-   */
-  public static boolean isUnindexedTime(Table table, int columnId) {
-    return isUnconstrainedTime(table, columnId, /* usesUtc= */ true)
-        && table.indexes().stream().noneMatch(index -> index.columnIds().contains(columnId));
+  /** Returns whether a {@link BackfillMark} can hold the column: no constraint reads it. */
+  public static boolean canDeferTime(Table table, int columnId) {
+    return isUnconstrainedTime(table, columnId, /* usesUtc= */ true, /* allowsExpressions= */ true);
   }
 
   /**
@@ -183,7 +182,8 @@ public final class ActionTriggers {
                     && trigger.columnIds().isEmpty());
   }
 
-  private static boolean isUnconstrainedTime(Table table, int columnId, boolean usesUtc) {
+  private static boolean isUnconstrainedTime(
+      Table table, int columnId, boolean usesUtc, boolean allowsExpressions) {
     Column column = table.columns().get(columnId);
     DataType type = column.type().dataType();
     return column.isVisible()
@@ -201,7 +201,7 @@ public final class ActionTriggers {
             .noneMatch(
                 index ->
                     index.columnIds().contains(columnId)
-                        && (!index.isPlain()
+                        && (!(allowsExpressions || index.isPlain())
                             || index.kind() == Index.Kind.UNIQUE
                             || index.kind() == Index.Kind.REVERSE));
   }

@@ -177,9 +177,13 @@ public final class IndexSchema {
 
   /**
    * Returns the entries that {@code row} has in this index, in {@link Bytes#ORDER}. A null row has
-   * none.
+   * none. An index that is not public yet has the row's {@link Row#pendingTimestamps}, since only
+   * their block can publish it.
    */
   public List<byte[]> computeEntryKeys(@Nullable Row row) {
+    if (row != null && index.state() != ElementState.PUBLIC && !row.pendingTimestamps().isEmpty()) {
+      return computeEntryKeys(row.applyPendingTimestamps());
+    }
     if (row != null && index.isInverted()) {
       @Nullable Object[] keyValues = keyCodec.findValues(row.values());
       return keyValues == null

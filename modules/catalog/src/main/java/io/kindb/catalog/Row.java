@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param values by column id
  * @param backfillStamp the stamp of the transaction block whose column backfill wrote this version,
  *     or 0
+ * @param pendingTimestamps by column id, those of the {@link BackfillMark} of an open block
  */
 public record Row(
     byte[] key,
@@ -32,7 +34,8 @@ public record Row(
     long creationStamp,
     long[] columnStamps,
     @Nullable Object[] values,
-    long backfillStamp) {
+    long backfillStamp,
+    Map<Integer, Long> pendingTimestamps) {
 
   static final long[] NO_STAMPS = {};
 
@@ -44,7 +47,14 @@ public record Row(
       long creationStamp,
       long[] columnStamps,
       @Nullable Object[] values) {
-    this(key, version, keyStamp, creationStamp, columnStamps, values, 0);
+    this(key, version, keyStamp, creationStamp, columnStamps, values, 0, Map.of());
+  }
+
+  /** Returns the values that the row has once the block of its backfill has committed. */
+  Row applyPendingTimestamps() {
+    @Nullable Object[] committed = values.clone();
+    pendingTimestamps.forEach((columnId, timestamp) -> committed[columnId] = timestamp);
+    return new Row(key, version, keyStamp, creationStamp, columnStamps, committed);
   }
 
   /** The bits of a creation stamp that a primary-key update keeps. */

@@ -7,6 +7,8 @@ import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +48,20 @@ public final class RowCodec {
   /** For each column id, the encoded length of the missing values from that column on. */
   private final long[] missingSuffixLengths;
 
+  /** The columns that {@link #decodeRow} returns as they were before a backfill assigned them. */
+  private final int[] initialColumnIds;
+
   RowCodec(List<Column> columns) {
     this(columns, columns.size());
   }
 
   /** Creates a codec of the first {@code columnCount} of a table's {@code columns}. */
   RowCodec(List<Column> columns, int columnCount) {
+    this(columns, columnCount, new int[0]);
+  }
+
+  RowCodec(List<Column> columns, int columnCount, int[] initialColumnIds) {
+    this.initialColumnIds = initialColumnIds;
     allColumns = columns;
     dataTypes = new DataType[columnCount];
     dropped = new boolean[columnCount];
@@ -84,6 +94,11 @@ public final class RowCodec {
     skipStamps(reader);
     int storedCount = Math.min(reader.readVarInt(), dataTypes.length);
     return Math.clamp(storedValue.length + missingSuffixLengths[storedCount], 0, Integer.MAX_VALUE);
+  }
+
+  /** See {@link Schema#hideBackfill}. */
+  public boolean hidesBackfill() {
+    return initialColumnIds.length > 0;
   }
 
   public static long getVersion(byte[] storedValue) {
@@ -190,29 +205,46 @@ public final class RowCodec {
       }
     }
     @Nullable Object[] values = readAllValues(reader);
-    if (backfillStamp != 0) {
-      applyTimestamps(storedValue, values);
-    }
-    return new Row(key, version, keyStamp, creationStamp, columnStamps, values, backfillStamp);
+    Map<Integer, Long> pendingTimestamps =
+        backfillStamp == 0 ? Map.of() : applyTimestamps(storedValue, values);
+    return new Row(
+        key,
+        version,
+        keyStamp,
+        creationStamp,
+        columnStamps,
+        values,
+        backfillStamp,
+        pendingTimestamps);
   }
 
   /**
    * Gives {@code values} the timestamps of the row's {@link BackfillMark}, if they are in effect.
+   * Returns them instead if its block is still open.
    */
-  private void applyTimestamps(byte[] storedValue, @Nullable Object[] values) {
+  private Map<Integer, Long> applyTimestamps(byte[] storedValue, @Nullable Object[] values) {
     var reader = new ByteReader(storedValue);
     reader.skip(3 * Long.BYTES + 1);
     boolean isInEffect = false;
+    Map<Integer, Long> pendingTimestamps = null;
     for (int count = reader.readVarInt(); count > 0; count--) {
       int id = reader.readVarInt();
       long stamp = reader.readLong();
       int columnId = id - FIRST_TIMESTAMP_ID;
-      if (id == BACKFILLED_COLUMN_ID) {
-        isInEffect = stamp < allColumns.size() && allColumns.get((int) stamp).isOrWasPublic();
+      if (id == BACKFILLED_COLUMN_ID && stamp < allColumns.size()) {
+        Column backfilled = allColumns.get((int) stamp);
+        isInEffect =
+            backfilled.isOrWasPublic() && !(hidesBackfill() && stamp == initialColumnIds[0]);
+        if (!isInEffect && backfilled.state() == ElementState.WRITE_ONLY) {
+          pendingTimestamps = new TreeMap<>();
+        }
       } else if (isInEffect && columnId < values.length) {
         values[columnId] = stamp;
+      } else if (pendingTimestamps != null && columnId < values.length) {
+        pendingTimestamps.put(columnId, stamp);
       }
     }
+    return pendingTimestamps == null ? Map.of() : pendingTimestamps;
   }
 
   /** Returns {@code values} as this version reads a stored row that has more or fewer columns. */
@@ -307,6 +339,9 @@ public final class RowCodec {
   private @Nullable Object[] readAllValues(ByteReader reader) {
     @Nullable Object[] values = new Object[dataTypes.length];
     readValues(reader, null, values);
+    for (int columnId : initialColumnIds) {
+      values[columnId] = missingValues[columnId];
+    }
     return values;
   }
 

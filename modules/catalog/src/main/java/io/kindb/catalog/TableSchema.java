@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** A table of one catalog version: its encodings and its position in the constraint graph. */
 public final class TableSchema {
   private final Table table;
-  private final RowCodec rowCodec;
   private final GeneratedValues generatedValues;
   private final KeyCodec primaryKeyCodec;
   private final List<IndexSchema> indexes;
@@ -32,6 +31,7 @@ public final class TableSchema {
   // Filled in while the Schema is constructed, and constant afterwards.
   final List<Edge> childEdges = new ArrayList<>();
   final List<Edge> parentEdges = new ArrayList<>();
+  RowCodec rowCodec;
   boolean reachesBlockingEdge;
   boolean reachesChangingEdge;
   boolean checksNetEffect;
@@ -191,7 +191,8 @@ public final class TableSchema {
         row.creationStamp(),
         row.columnStamps(),
         values,
-        row.backfillStamp());
+        row.backfillStamp(),
+        row.pendingTimestamps());
   }
 
   /** Returns the primary-key columns of {@code row} in a form that can be decoded. */
@@ -270,6 +271,13 @@ public final class TableSchema {
                 && (row.values()[id] != null || row.version() == 0);
         stamps[id] = clearsReference ? Row.deriveClearingStamp(stamp) : stamp;
         keyStamp = keyColumnIds.get(id) ? stamp : keyStamp;
+      }
+    }
+    if (!row.pendingTimestamps().isEmpty()) {
+      // A staged index has these, so its entry changes even if the stored timestamp does not.
+      stamps = Arrays.copyOf(stamps, values.length);
+      for (int id : row.pendingTimestamps().keySet()) {
+        stamps[id] = stamp;
       }
     }
     return new Row(row.key(), 0, keyStamp, row.creationStamp(), stamps, values);

@@ -88,8 +88,7 @@ public interface SchemaStaging {
   Promise<Unit> checkWrittenRows(Cancellation cancellation);
 
   /**
-   * Takes the table locks that a DDL statement needs. Fails with SQLSTATE 40001 if they come too
-   * late.
+   * Takes the table locks that a DDL statement needs, as {@link #lockAlteredTables} does.
    *
    * @param alteredTableIds the altered tables after the statement
    * @param isAdditive {@link MigrationJob#isAdditive} after the statement
@@ -103,6 +102,24 @@ public interface SchemaStaging {
    * the next backfill of that table locks it.
    */
   Promise<Unit> handleDdlFailure(RuntimeException failure);
+
+  /**
+   * Returns whether a DDL statement that has ended with {@code failure} may succeed after {@link
+   * #lockAlteredTables}, since a write that an online backfill has missed may have caused it.
+   */
+  boolean canRetryDdl(RuntimeException failure, StatementSettings settings);
+
+  /**
+   * Locks the altered tables, and repeats an online backfill that has missed a write. Fails with
+   * SQLSTATE 40001 if the transaction's earlier reads have missed one and cannot be repeated.
+   */
+  Promise<Unit> lockAlteredTables(StatementSettings settings);
+
+  /**
+   * Indexes the timestamps of the backfills, before the commit. Fails with SQLSTATE 40001 if only a
+   * part of a repeated backfill is in effect.
+   */
+  Promise<Unit> finishBackfills(StatementSettings settings);
 
   /** Returns whether all altered tables must stay locked until the transaction ends. */
   boolean locksAlteredTables();

@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,13 @@ public record TableAccess(
       Kind kind, TableSchema table, IntPredicate isAssigned, Set<Integer> timestampColumnIds) {
     public Modification(Kind kind, TableSchema table, IntPredicate isAssigned) {
       this(kind, table, isAssigned, Set.of());
+    }
+
+    public List<Integer> listAssignedColumnIds() {
+      return IntStream.range(0, table.getTable().columns().size())
+          .filter(isAssigned)
+          .boxed()
+          .toList();
     }
 
     private boolean triggersAction(ForeignKey key) {

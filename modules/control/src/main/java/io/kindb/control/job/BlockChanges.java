@@ -77,10 +77,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
       StatementSettings settings,
       Promise<Unit> cancellation) {
     if (job != null) {
-      return Promise.start(
-          () ->
-              stageChange(
-                  getJob().bindChange(history.getLast().view(), binder), settings, cancellation));
+      return bindAndStageChange(binder, settings, cancellation);
     }
     var first = new FirstChange(binder);
     return staging
@@ -146,6 +143,13 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   }
 
   @Override
+  public Promise<Unit> rebuildIndexes(Set<Integer> indexIds, StatementSettings settings) {
+    StagedCatalog staged = history.getLast();
+    return applyStage(
+        new StatementStage(staged, staged.createIndexRebuild(indexIds)), settings, new Promise<>());
+  }
+
+  @Override
   public Catalog createBackfillCatalog() {
     return history.getLast().createBackfillCatalog().withVersion(getJob().getPublished().version());
   }
@@ -193,8 +197,40 @@ final class BlockChanges implements StagedChanges, MigrationJob {
         .lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), stage.getView(), settings)
         .map(_ -> unlocked.listLockedTableIds().equals(history.getLast().listLockedTableIds()))
         .map(isCurrent -> isCurrent ? stage : new StatementStage(history.getLast(), change))
-        .then(current -> applyStage(current, settings, cancellation))
-        .recover(staging::handleDdlFailure);
+        .then(current -> applyStage(current, settings, cancellation));
+  }
+
+  /** Runs the statement at most twice, since the block is no longer online after the lock. */
+  private Promise<Unit> bindAndStageChange(
+      Function<Catalog, SchemaChange> binder,
+      StatementSettings settings,
+      Promise<Unit> cancellation) {
+    StagedCatalog previous = history.getLast();
+    return Promise.start(
+            () -> stageChange(getJob().bindChange(previous.view(), binder), settings, cancellation))
+        .recover(
+            failure ->
+                // Only a rollback undoes the buffered rows and the replaced keys of a rewrite.
+                staging.canRetryDdl(failure, settings)
+                        && previous
+                            .copyIdsBySourceId()
+                            .equals(history.getLast().copyIdsBySourceId())
+                    ? reverseStatement(previous, settings)
+                        .then(_ -> staging.lockAlteredTables(settings))
+                        .then(_ -> bindAndStageChange(binder, settings, cancellation))
+                    : staging.handleDdlFailure(failure));
+  }
+
+  /** Returns from the catalogs of a failed statement to {@code previous}. */
+  private Promise<Unit> reverseStatement(StagedCatalog previous, StatementSettings settings) {
+    StagedCatalog restored = previous.reserveIdsOf(history.getLast());
+    return getJob()
+        .runBatch(BatchPlan.planReversal(getJob().getPublished(), restored), settings)
+        .map(
+            _ -> {
+              history.set(history.size() - 1, restored);
+              return setCatalog(restored.view());
+            });
   }
 
   private Promise<Unit> applyStage(
@@ -288,7 +324,10 @@ final class BlockChanges implements StagedChanges, MigrationJob {
 
   private Promise<Unit> prepareCommit(BlockJob running, StatementSettings settings) {
     return staging
-        .expandDeletes(history.getLast().changedTableIds(), settings.cancellation())
+        .finishBackfills(settings)
+        .then(
+            _ ->
+                staging.expandDeletes(history.getLast().changedTableIds(), settings.cancellation()))
         .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
         .then(decision -> runCommitStage(running, decision, settings));
   }

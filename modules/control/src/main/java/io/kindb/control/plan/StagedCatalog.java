@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
 import io.kindb.control.SchemaChange;
 import java.util.ArrayList;
@@ -104,6 +105,23 @@ public record StagedCatalog(
     return unlockedIds.isEmpty()
         ? null
         : new SchemaChange(view, List.of(), Map.of(), unlockedIds, unlockedIds, unlockedIds);
+  }
+
+  /** Returns the change that gives the indexes {@code indexIds} of the view new ids. */
+  public SchemaChange createIndexRebuild(Set<Integer> indexIds) {
+    int nextId = view.nextId();
+    var tables = new ArrayList<Table>();
+    for (Table table : view.tables()) {
+      NavigableMap<Integer, Index> indexes = new TreeMap<>();
+      for (Index index : table.indexes()) {
+        int id = indexIds.contains(index.id()) ? nextId++ : index.id();
+        indexes.put(id, Elements.withIdAndState(index, id, index.state()));
+      }
+      boolean isChanged = table.indexes().stream().map(Index::id).anyMatch(indexIds::contains);
+      tables.add(isChanged ? Elements.withIndexes(table, indexes.values()) : table);
+    }
+    return new SchemaChange(
+        Elements.withContents(view, nextId, tables, view.foreignKeys()), List.of());
   }
 
   /** Returns the shared catalog without read-only tables, for the block's own batches. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timestamps that a backfill's trigger assigns take effect with its block, or not at all. */
 class BackfillTimestampTest extends TwoClientTestBase {
-  private static final String BACKFILL =
+  static final String BACKFILL =
       "BEGIN; ALTER TABLE tasks ADD minutes int, ADD extra int; UPDATE tasks SET minutes = hours * 60 WHERE id <= 300;";
   private static final String TOUCHED = "tasks WHERE updated_at > '1999-01-01'";
 
@@ -181,7 +181,8 @@ class BackfillTimestampTest extends TwoClientTestBase {
         "UPDATE tasks SET hours = 0 WHERE id = 1; SELECT updated_at = now() FROM tasks WHERE id = 1"
       })
   void readOfOwnTimestampsDoesNotWait(String write) {
-    client.query(BACKFILL);
+    // Otherwise the last query would precede the block, which would repeat its backfill.
+    client.query(BACKFILL.replace("<= 300", "<= 300 RETURNING id"));
 
     assertThat(otherClient.query("BEGIN;" + write).getLast()).containsExactly(true);
     assertThat(
@@ -190,6 +191,21 @@ class BackfillTimestampTest extends TwoClientTestBase {
                 .getSqlState())
         .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
     otherClient.query("ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "ALTER TABLE tasks DROP hours; COMMIT"})
+  void transactionThatReadsTimestampsAfterItsWritePrecedesTheBlock(String ending) {
+    client.query(BACKFILL);
+    otherClient.query("BEGIN; UPDATE tasks SET hours = 0 WHERE id = 1");
+    assertThat(countRowsOfOther(TOUCHED)).isOne();
+    Promise<SqlResult> commit = client.execute(ending);
+    simulation.runFor(500);
+    otherClient.query("COMMIT");
+    simulation.await(commit).requireSuccess();
+
+    assertThat(countRows("tasks WHERE minutes = 0")).isOne();
+    assertThat(client.query("SELECT DISTINCT updated_at FROM " + TOUCHED)).hasSize(1);
   }
 
   @Test
@@ -237,8 +253,6 @@ class BackfillTimestampTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      "the index needs the entries of the new timestamps, so the UPDATE is locked and buffered")
   void backfillWithAnIndexedTimestampStaysOnline() {
     client.query("CREATE INDEX ON tasks (updated_at)");
     client.query(BACKFILL);
@@ -247,8 +261,19 @@ class BackfillTimestampTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      "the lock follows a write that the backfill has missed, so only a retry succeeds")
+  @ExpectedFailure("the trigger's writes must be in the block's commit, so the UPDATE is buffered")
+  void backfillWithAnAuditTriggerStaysOnline() {
+    client.query(
+        """
+        CREATE TABLE audits (task_id int);
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audits VALUES (NEW.id); RETURN NEW; END';
+        CREATE TRIGGER audit AFTER UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION audit()""");
+    client.query(BACKFILL);
+
+    assertThat(otherClient.awaitResult("UPDATE tasks SET hours = 0 WHERE id = 1").error()).isNull();
+  }
+
+  @Test
   void firstAttemptDropsAColumnAfterAConcurrentWrite() {
     client.query(BACKFILL);
     Promise<SqlResult> write = otherClient.execute("INSERT INTO tasks (id) VALUES (0)");

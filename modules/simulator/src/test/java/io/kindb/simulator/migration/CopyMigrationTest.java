@@ -156,15 +156,15 @@ class CopyMigrationTest {
       delimiter = '|',
       textBlock =
           """
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks ALTER id TYPE text; ALTER TABLE tasks DROP points
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks DROP points; ALTER TABLE tasks ALTER id TYPE text
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | SAVEPOINT s; ALTER TABLE tasks ALTER id TYPE text; ROLLBACK TO s; ALTER TABLE tasks DROP points
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks RENAME points TO old; ALTER TABLE tasks RENAME score TO points
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks ALTER points TYPE text USING score
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | UPDATE tasks SET points = NULL
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points WHERE points > 1 | ALTER TABLE tasks DROP points
-          ALTER TABLE tasks ADD score int DEFAULT 0; UPDATE tasks SET score = points | ALTER TABLE tasks ALTER score DROP DEFAULT
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks DROP CONSTRAINT tasks_project_id_fkey
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks ALTER id TYPE text; ALTER TABLE tasks DROP points
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks DROP points; ALTER TABLE tasks ALTER id TYPE text
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | SAVEPOINT s; ALTER TABLE tasks ALTER id TYPE text; ROLLBACK TO s; ALTER TABLE tasks DROP points
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks RENAME points TO old; ALTER TABLE tasks RENAME score TO points
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks ALTER points TYPE text USING score
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | UPDATE tasks SET points = NULL
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points WHERE points > 1 RETURNING score | ALTER TABLE tasks DROP points
+          ALTER TABLE tasks ADD score int DEFAULT 0; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks ALTER score DROP DEFAULT
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks DROP CONSTRAINT tasks_project_id_fkey
           SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT FROM projects; ALTER TABLE tasks RENAME TO old | CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE tasks RENAME TO old; SELECT 1 | LOCK TABLE old; CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           """)
@@ -324,7 +324,8 @@ class CopyMigrationTest {
 
   @Test
   void rowInsertedAfterTheBackfillFailsSetNotNull() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score");
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");
 
     assertThat(migration.awaitResult("ALTER TABLE tasks ALTER score SET NOT NULL").getSqlState())

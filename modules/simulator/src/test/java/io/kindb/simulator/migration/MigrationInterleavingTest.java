@@ -25,9 +25,9 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /**
- * Interleaves a {@link RandomMigration} or a {@link RandomRelatedMigration} with its writers at the
- * boundaries of its statements. The sessions that commit must get the results and leave the rows of
- * some serial order.
+ * Interleaves a {@link RandomMigration}, {@link RandomRelatedMigration} or {@link
+ * RandomTimestampMigration} with its writers at the boundaries of its statements. The sessions that
+ * commit must get the results and leave the rows of some serial order.
  *
  * <p>The system properties {@code kindb.firstSeed} and {@code kindb.seedCount} select other seeds.
  */
@@ -79,6 +79,20 @@ class MigrationInterleavingTest {
               migration::generateBlock,
               migration::generateWriter,
               migration.changesRule());
+        });
+  }
+
+  @Test
+  void backfillWithAnIndexedTimestampHasASerialOrder() {
+    checkSeeds(
+        random -> {
+          var migration = new RandomTimestampMigration(random);
+          return new Workload(
+              RandomTimestampMigration::formatSetup,
+              RandomTimestampMigration.VIEW_NAMES,
+              migration::generateBlock,
+              migration::generateWriter,
+              /* overlapsCommit= */ true);
         });
   }
 

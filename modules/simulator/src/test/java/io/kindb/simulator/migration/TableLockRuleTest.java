@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TableLockRuleTest extends TwoClientTestBase {
   private static final String BEGIN = "BEGIN; ALTER TABLE tasks ADD first int, ADD second int;";
   private static final String FIRST_BACKFILL = "UPDATE tasks SET first = points;";
+
+  /** Its client has received the values, so a later lock cannot repeat it. */
+  private static final String RETURNING_BACKFILL =
+      "UPDATE tasks SET first = points RETURNING first;";
+
   private static final String SECOND_BACKFILL = "UPDATE tasks SET second = points;";
   private static final String UPDATE = "UPDATE tasks SET points = points + 100 WHERE id = 1;";
   private static final String INSERT_VERSION = "INSERT INTO versions VALUES (7);";
@@ -136,7 +142,7 @@ class TableLockRuleTest extends TwoClientTestBase {
             "INSERT INTO tasks VALUES (0)",
             "DELETE FROM tasks WHERE id = 2",
             "DELETE FROM projects WHERE id = 3")) {
-      client.query(BEGIN + FIRST_BACKFILL);
+      client.query(BEGIN + RETURNING_BACKFILL);
       otherClient.query(write);
       assertLockIsTooLate(ending);
       client.query("ROLLBACK");
@@ -161,14 +167,15 @@ class TableLockRuleTest extends TwoClientTestBase {
         "ALTER TABLE tasks DROP points; DELETE FROM versions"
       })
   void writeToATableThatTheBackfillHasReadIsDetected(String ending) {
-    client.query(BEGIN + "UPDATE tasks SET first = number FROM versions WHERE number = id");
+    client.query(
+        BEGIN + "UPDATE tasks SET first = number FROM versions WHERE number = id RETURNING first");
     otherClient.query("INSERT INTO versions VALUES (2)");
     assertLockIsTooLate(ending);
   }
 
   @Test
   void readAfterTheBackfillSeesNoPartOfAMissedTransaction() {
-    client.query(BEGIN + FIRST_BACKFILL);
+    client.query(BEGIN + RETURNING_BACKFILL);
     otherClient.query("INSERT INTO versions VALUES (2);" + UPDATE);
     assertLockIsTooLate("SELECT FROM versions");
   }
@@ -196,7 +203,8 @@ class TableLockRuleTest extends TwoClientTestBase {
   void writeThatTheBackfillOverwritesIsDetected() {
     client.query(BEGIN);
     Promise<SqlResult> backfill =
-        client.execute("UPDATE tasks SET first = points WHERE id <> 1 OR pg_sleep(1) IS NOT NULL");
+        client.execute(
+            "UPDATE tasks SET first = points WHERE id <> 1 OR pg_sleep(1) IS NOT NULL RETURNING first");
     simulation.runFor(500);
     otherClient.query(UPDATE);
     simulation.await(backfill).requireSuccess();
@@ -205,7 +213,7 @@ class TableLockRuleTest extends TwoClientTestBase {
 
   @Test
   void rollbackToASavepointDoesNotForgetTheWrite() {
-    client.query(BEGIN + FIRST_BACKFILL + "SAVEPOINT s");
+    client.query(BEGIN + RETURNING_BACKFILL + "SAVEPOINT s");
     otherClient.query(UPDATE);
     assertLockIsTooLate("SELECT FROM tasks");
     assertLockIsTooLate("ROLLBACK TO s; ALTER TABLE tasks DROP points");
@@ -303,7 +311,7 @@ class TableLockRuleTest extends TwoClientTestBase {
       })
   void changeOfWhatATriggerUsesIsNotAdditive(String change) {
     createRateTrigger();
-    client.query(BEGIN + FIRST_BACKFILL);
+    client.query(BEGIN + RETURNING_BACKFILL);
     otherClient.query("INSERT INTO tasks VALUES (0)");
     assertLockIsTooLate(change);
   }
@@ -384,7 +392,7 @@ class TableLockRuleTest extends TwoClientTestBase {
 
   @Test
   void blockCannotWriteATableThatAMissedWriteHasRead() {
-    client.query(BEGIN + FIRST_BACKFILL);
+    client.query(BEGIN + RETURNING_BACKFILL);
     otherClient.query(INSERT_DEPENDENT_TASK);
 
     assertThat(client.awaitResult(INSERT_VERSION).getSqlState())
@@ -413,7 +421,7 @@ class TableLockRuleTest extends TwoClientTestBase {
       })
   void retryOfABlockThatConcurrentWritesHaveFailedLocksItsTable(String laterStatement) {
     client.query("INSERT INTO versions VALUES (1)");
-    client.query(BEGIN + FIRST_BACKFILL);
+    client.query(BEGIN + RETURNING_BACKFILL);
     otherClient.query(INSERT_DEPENDENT_TASK);
     assertThat(client.awaitResult(laterStatement).error()).isNotNull();
     client.query("ROLLBACK");
@@ -430,7 +438,7 @@ class TableLockRuleTest extends TwoClientTestBase {
 
   @Test
   void retryOfASlowBlockStaysOnline() {
-    client.query(BEGIN + FIRST_BACKFILL);
+    client.query(BEGIN + RETURNING_BACKFILL);
     otherClient.query(UPDATE);
     simulation.runFor(31_000);
     assertThat(client.awaitResult(SECOND_BACKFILL).getSqlState())
@@ -458,6 +466,15 @@ class TableLockRuleTest extends TwoClientTestBase {
 
     assertThat(otherClient.awaitResult("COMMIT").getSqlState())
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMIT, SERIALIZATION_FAILURE", "ROLLBACK, SUCCESSFUL_COMPLETION"})
+  void outdatedReadIsDetectedAfterTheBlockHasEnded(String ending, SqlState expectedState) {
+    otherClient.query("BEGIN;" + INSERT_DEPENDENT_TASK);
+    client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION + ending);
+
+    assertThat(otherClient.awaitResult("COMMIT").getSqlState()).isEqualTo(expectedState);
   }
 
   private void createRateTrigger() {

@@ -64,9 +64,7 @@ public final class Modifications {
     return !columnIds.isEmpty()
             && columnIds.stream()
                 .allMatch(
-                    id ->
-                        !isAssigned.test(id)
-                            && ActionTriggers.isUnindexedTime(table.getTable(), id))
+                    id -> !isAssigned.test(id) && ActionTriggers.canDeferTime(table.getTable(), id))
         ? new TableAccess.Modification(TableAccess.Kind.UPDATE, table, isAssigned, columnIds)
         : null;
   }

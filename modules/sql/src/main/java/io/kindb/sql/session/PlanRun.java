@@ -27,6 +27,7 @@ import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.ColumnBackfill;
+import io.kindb.transaction.RepeatableUpdate;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.TableAccess;
@@ -173,6 +174,12 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   @Override
   public Promise<Unit> runBackfill(RowAccess rows, ColumnBackfill backfill) {
     return runAttempt(rows, backfill);
+  }
+
+  @Override
+  public @Nullable RepeatableUpdate planRepetition(Schema schema) {
+    return BackfillUpdate.tryCreate(
+        services, state, getResolver().resolvePlan(state.getNameScope(), () -> schema));
   }
 
   private Promise<Unit> runAttempt(RowAccess rows, @Nullable ColumnBackfill backfill) {

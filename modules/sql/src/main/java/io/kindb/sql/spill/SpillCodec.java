@@ -12,6 +12,8 @@ import io.kindb.sql.type.ObjectReference;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +120,22 @@ final class SpillCodec {
     writer.writeLong(handle.creationStamp());
     writeRow(writer, handle.values());
     writer.writeLong(handle.backfillStamp());
+    writer.writeVarInt(handle.pendingTimestamps().size());
+    handle
+        .pendingTimestamps()
+        .forEach(
+            (columnId, timestamp) -> {
+              writer.writeVarInt(columnId);
+              writer.writeLong(timestamp);
+            });
+  }
+
+  private static Map<Integer, Long> readTimestamps(ByteReader reader) {
+    var timestamps = new TreeMap<Integer, Long>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      timestamps.put(reader.readVarInt(), reader.readLong());
+    }
+    return timestamps.isEmpty() ? Map.of() : timestamps;
   }
 
   private static Row readHandle(ByteReader reader) {
@@ -130,6 +148,7 @@ final class SpillCodec {
         reader.readLong(),
         columnStamps,
         readRow(reader),
-        reader.readLong());
+        reader.readLong(),
+        readTimestamps(reader));
   }
 }

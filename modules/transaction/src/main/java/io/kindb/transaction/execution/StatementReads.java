@@ -84,7 +84,7 @@ final class StatementReads implements RowReads {
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
     keys.startRecording();
     earlierStatementCount =
-        pinnedView != null ? pinnedView.statementCount : state.getBuffer().getStatementCount();
+        pinnedView != null ? pinnedView.statementCount : state.getVisibleStatementCount();
     reader = new RowReader(keys, state.getBuffer(), earlierStatementCount);
   }
 

@@ -55,6 +55,12 @@ public final class TableClaims {
     }
   }
 
+  /**
+   * The other table of a claim that only decides whether the block must repeat its backfill. The
+   * writers that hold it read the old timestamps, and precede the block.
+   */
+  public static final int REPETITION_ID = 0;
+
   /** Above the buckets of advisory locks, and below the ids of any catalog. */
   private static final int RELATION_ID = 8_220;
 
@@ -102,6 +108,24 @@ public final class TableClaims {
               ? claimant == Claimant.CONCURRENT_WRITERS
               : claim.claimant == claimant;
         });
+  }
+
+  /**
+   * Yields whether a committed block, which has added a column of {@code table} with at least
+   * {@code firstColumnId}, holds {@code otherTableId}.
+   */
+  Promise<Boolean> isHeldByCommittedBlock(Table table, int firstColumnId, int otherTableId) {
+    byte[] key = new TablePair(table.id(), otherTableId).encodeKey();
+    return InternalRows.executeWithRetries(gateway, rows -> rows.readRow(key))
+        .map(
+            stored ->
+                stored
+                    .map(Claim::decode)
+                    .filter(claim -> claim.claimant == Claimant.BLOCK)
+                    .map(Claim::columnId)
+                    .filter(id -> id >= firstColumnId && id < table.columns().size())
+                    .filter(id -> table.columns().get(id).isOrWasPublic())
+                    .isPresent());
   }
 
   /** Yields the row's claim, which is {@code requested} unless it had an equally recent one. */

@@ -89,6 +89,7 @@ public final class TransactionState {
   private ActionLog actionLog = ActionLog.NONE;
   private boolean isSoleStatementRunning;
   private long targetSelectionCount;
+  private int visibleStatementCount = Integer.MAX_VALUE;
 
   /** That of the attempt whose nested statements are running, which a partition has confirmed. */
   private long confirmedCallerVersion = Long.MAX_VALUE;
@@ -136,6 +137,15 @@ public final class TransactionState {
 
   public TableClaims getTableClaims() {
     return resources.tableClaims();
+  }
+
+  /** Makes new statements read only the writes of the first {@code count} writing statements. */
+  public void setVisibleStatementCount(int count) {
+    visibleStatementCount = count;
+  }
+
+  int getVisibleStatementCount() {
+    return Math.min(visibleStatementCount, buffer.getStatementCount());
   }
 
   void setActionLog(ActionLog actionLog) {

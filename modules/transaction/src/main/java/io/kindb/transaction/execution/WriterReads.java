@@ -1,7 +1,9 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
@@ -11,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that one transaction reads while or after it writes a table with an unpublished
@@ -26,6 +29,9 @@ final class WriterReads {
 
   /** Those of the statements that followed a write, and preceded every unpublished column. */
   private IntSet earlierTableIds = new IntArraySet();
+
+  /** That of the last check. An idle transaction can miss all versions of a block. */
+  private @Nullable Schema checkedSchema;
 
   WriterReads(TransactionState state) {
     this.state = state;
@@ -45,6 +51,40 @@ final class WriterReads {
    */
   Promise<Unit> checkStatement(StatementAttempt attempt) {
     recordReads(attempt);
+    Schema previous = checkedSchema;
+    if (previous != null
+        && previous.getVersion() != attempt.schema.getVersion()
+        && !earlierTableIds.isEmpty()) {
+      return checkCommittedBlocks(previous, attempt.schema).then(_ -> checkOpenBlock(attempt));
+    }
+    return checkOpenBlock(attempt);
+  }
+
+  /** Fails if a block that has committed since {@code previous} has claimed an earlier read. */
+  private Promise<Unit> checkCommittedBlocks(Schema previous, Schema schema) {
+    var results = new ArrayList<Promise<Boolean>>(0);
+    for (int writtenId : state.getBuffer().listChangedTableIds()) {
+      TableSchema earlier = previous.findTable(writtenId);
+      Table table = schema.getTable(writtenId).getTable();
+      int columnCount = earlier == null ? Integer.MAX_VALUE : earlier.getTable().columns().size();
+      if (columnCount < table.columns().size()) {
+        for (int tableId : earlierTableIds) {
+          results.add(state.getTableClaims().isHeldByCommittedBlock(table, columnCount, tableId));
+        }
+      }
+    }
+    return Promise.all(results)
+        .then(held -> held.contains(true) ? Promise.failed(createError()) : Promise.done());
+  }
+
+  private static SqlException createError() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "a migration alters a table that this transaction has written, and writes one that it has read");
+  }
+
+  private Promise<Unit> checkOpenBlock(StatementAttempt attempt) {
+    checkedSchema = attempt.schema;
     List<TableSchema> tables = attempt.schema.listTablesWithUnpublishedColumns();
     if (tables.isEmpty()) {
       if (state.getBuffer().getSize() > 0 || attempt.hasWrites()) {
@@ -69,9 +109,7 @@ final class WriterReads {
         .then(
             isValid -> {
               if (!isValid) {
-                throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "a migration alters a table that this transaction has written, and writes one that it has read");
+                throw createError();
               }
               earlierTableIds = new IntArraySet();
               return claimTables(written, tableIds);
@@ -93,17 +131,29 @@ final class WriterReads {
   }
 
   private Promise<Boolean> claimTables(List<TableSchema> writtenTables, IntSet readTableIds) {
-    TableClaims claims = state.getTableClaims();
     var results = new ArrayList<Promise<Boolean>>(0);
     for (TableSchema table : writtenTables) {
       for (int tableId : readTableIds) {
         if (tableId < 0
             ? tableId == TableClaims.getTimestampsId(table.getId())
             : tableId != table.getId()) {
-          results.add(claims.tryClaimTable(table.getTable(), tableId, Claimant.CONCURRENT_WRITERS));
+          results.add(claimTable(table, tableId));
         }
       }
     }
     return Promise.all(results).map(granted -> !granted.contains(false));
+  }
+
+  /** A transaction that waits with earlier writes fails if the block needs their locks. */
+  private Promise<Boolean> claimTable(TableSchema table, int otherTableId) {
+    TableClaims claims = state.getTableClaims();
+    return claims
+        .tryClaimTable(table.getTable(), otherTableId, Claimant.CONCURRENT_WRITERS)
+        .then(
+            isGranted ->
+                !isGranted && otherTableId < 0 && state.getBuffer().getSize() > 0
+                    ? claims.tryClaimTable(
+                        table.getTable(), TableClaims.REPETITION_ID, Claimant.CONCURRENT_WRITERS)
+                    : Promise.of(isGranted));
   }
 }

@@ -14,8 +14,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.MigrationJob;
 import io.kindb.transaction.RowAccess;
-import io.kindb.transaction.RowCursor;
-import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.buffer.WriteBuffer;
@@ -35,24 +33,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables in which a block's backfills have left timestamps in a {@link BackfillMark}. Only the
- * block reads those so far, so its job would copy, index or validate the old values.
+ * block reads those so far, so its job would copy or validate the old values, and the existing
+ * indexes have those.
  *
  * <p>Invariant: before such work, and before the block replaces one of those rows, the timestamps
- * are ordinary buffered updates of the old values.
+ * are ordinary buffered updates of the old values. Unless they are, the block neither reads such an
+ * index nor commits until it has replaced it.
  */
 final class BackfillTimestamps {
   private final TransactionState state;
   private final MigrationJob job;
-  private final long backfillStamp;
+  private final CopySources sources;
   private final SortedMap<Integer, Set<Integer>> columnIdsByTableId = new TreeMap<>();
 
   /** Each tests whether the buffer still has the table's timestamps, which a rollback may end. */
   private final Map<Integer, BooleanSupplier> bufferChecksByTableId = new HashMap<>();
 
-  BackfillTimestamps(TransactionState state, MigrationJob job, long backfillStamp) {
+  /** The indexes with lower ids were built before the table's last marks were written. */
+  private final Map<Integer, Integer> firstCurrentIndexIdsByTableId = new HashMap<>();
+
+  BackfillTimestamps(TransactionState state, MigrationJob job, CopySources sources) {
     this.state = state;
     this.job = job;
-    this.backfillStamp = backfillStamp;
+    this.sources = sources;
   }
 
   void recordBackfill(TableAccess.Modification update) {
@@ -62,7 +65,28 @@ final class BackfillTimestamps {
           .computeIfAbsent(tableId, _ -> new TreeSet<>())
           .addAll(update.timestampColumnIds());
       bufferChecksByTableId.remove(tableId);
+      invalidateIndexes(tableId);
     }
+  }
+
+  /** Must precede each write of marks to the table. */
+  void invalidateIndexes(int tableId) {
+    firstCurrentIndexIdsByTableId.put(
+        tableId, state.getTransactionSchema().getCurrent().getCatalog().nextId());
+  }
+
+  /** Rebuilds the indexes of {@code tableIds} that lack the timestamps of the marks. */
+  Promise<Unit> indexTimestamps(Set<Integer> tableIds, StatementSettings settings) {
+    var indexIds = new TreeSet<Integer>();
+    for (int tableId : listUnbufferedTableIds().stream().filter(tableIds::contains).toList()) {
+      Set<Integer> columnIds = requireNonNull(columnIdsByTableId.get(tableId));
+      int firstCurrentId = requireNonNull(firstCurrentIndexIdsByTableId.get(tableId));
+      state.getTransactionSchema().getCurrent().getTable(tableId).getTable().indexes().stream()
+          .filter(index -> index.id() < firstCurrentId)
+          .filter(index -> index.columnIds().stream().anyMatch(columnIds::contains))
+          .forEach(index -> indexIds.add(index.id()));
+    }
+    return indexIds.isEmpty() ? Promise.done() : job.rebuildIndexes(indexIds, settings);
   }
 
   Set<Integer> getTableIds() {
@@ -97,7 +121,7 @@ final class BackfillTimestamps {
         .allMatch(
             id ->
                 current.columns().get(id).equals(target.columns().get(id))
-                    && ActionTriggers.isUnindexedTime(target, id));
+                    && ActionTriggers.canDeferTime(target, id));
   }
 
   private List<Integer> listUnbufferedTableIds() {
@@ -118,14 +142,13 @@ final class BackfillTimestamps {
                 .execute()
                 .map(
                     unit -> {
-                      bufferChecksByTableId.put(tableId, createBufferCheck());
+                      bufferChecksByTableId.put(tableId, createBufferCheck(state.getBuffer()));
                       return unit;
                     }));
   }
 
   /** No later change has both the position and the statement of the buffer's last one. */
-  private BooleanSupplier createBufferCheck() {
-    WriteBuffer buffer = state.getBuffer();
+  static BooleanSupplier createBufferCheck(WriteBuffer buffer) {
     int size = buffer.getSize();
     int statementNumber = size == 0 ? 0 : buffer.listChanges().getLast().statementNumber();
     return () ->
@@ -138,24 +161,13 @@ final class BackfillTimestamps {
     Schema view = rows.getSchema();
     TableSchema shared =
         view.compileCatalog(job.createBackfillCatalog(), Set.of()).getTable(tableId);
-    return rows.getReads()
-        .requireGlobalSnapshot()
-        .then(
-            _ -> {
-              RowCursor cursor = rows.getReads().scanRows(ScanRange.forTable(shared));
-              return Promise.repeatWhile(
-                  () ->
-                      cursor
-                          .fetchRows()
-                          .then(
-                              page ->
-                                  bufferPage(rows, view.getTable(tableId), page)
-                                      .map(_ -> !page.isEmpty())));
-            });
+    return TableScan.visitRowPages(
+        rows, shared, page -> bufferPage(rows, view.getTable(tableId), page));
   }
 
   private Promise<Unit> bufferPage(RowAccess rows, TableSchema table, List<Row> page) {
-    List<Row> oldRows = page.stream().filter(row -> row.backfillStamp() == backfillStamp).toList();
+    List<Row> oldRows =
+        page.stream().filter(row -> row.backfillStamp() == sources.getBackfillStamp()).toList();
     List<@Nullable Object[]> keys =
         oldRows.stream()
             .<@Nullable Object[]>map(row -> table.getPrimaryKeyCodec().extractValues(row.values()))

@@ -35,7 +35,6 @@ import io.kindb.transaction.execution.CompletionMode;
 import io.kindb.transaction.execution.StatementRun;
 import io.kindb.transaction.execution.TransactionState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +44,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +71,7 @@ final class BatchedBackfill implements ColumnBackfill {
   private final TransactionState state;
   private final RowAccess statement;
   private final TableSchema table;
-  private final int[] columnIds;
+  private final List<Integer> columnIds;
   private final Set<Integer> timestampColumnIds;
   private final CopySources sources;
   private final Schema batchSchema;
@@ -92,8 +90,7 @@ final class BatchedBackfill implements ColumnBackfill {
     table = update.table();
     timestampColumnIds = update.timestampColumnIds();
     batchSchema = statement.getSchema().compileCatalog(batchCatalog, Set.of());
-    columnIds =
-        IntStream.range(0, table.getTable().columns().size()).filter(update.isAssigned()).toArray();
+    columnIds = update.listAssignedColumnIds();
     settings =
         new StatementSettings(
             CASCADE_WAIT_MILLIS,
@@ -109,6 +106,26 @@ final class BatchedBackfill implements ColumnBackfill {
 
   @Override
   public Promise<BitSet> writeRows(List<Row> rows, List<@Nullable Object[]> values) {
+    var blocked = new ArrayList<Assignment>();
+    return writeBatches(rows, values, blocked)
+        .then(
+            declined ->
+                blocked.isEmpty() ? Promise.of(declined) : bufferRows(blocked).map(_ -> declined));
+  }
+
+  /** As {@link #writeRows}, but also declines the batches that wait too long for a lock. */
+  Promise<BitSet> writeUnblockedRows(List<Row> rows, List<@Nullable Object[]> values) {
+    var blocked = new ArrayList<Assignment>();
+    return writeBatches(rows, values, blocked)
+        .map(
+            declined -> {
+              blocked.forEach(assignment -> declined.set(assignment.index));
+              return declined;
+            });
+  }
+
+  private Promise<BitSet> writeBatches(
+      List<Row> rows, List<@Nullable Object[]> values, List<Assignment> blocked) {
     var declined = new BitSet();
     var stored = new ArrayList<Assignment>();
     for (int index = 0; index < rows.size(); index++) {
@@ -124,7 +141,6 @@ final class BatchedBackfill implements ColumnBackfill {
     }
     stored.sort(Comparator.comparing(assignment -> assignment.row.key(), Bytes.ORDER));
     List<List<Assignment>> batches = splitIntoBatches(stored);
-    var blockedBatches = new ArrayList<List<Assignment>>();
 
     // A statement that writes while it reads cannot be run again.
     return statement
@@ -133,15 +149,12 @@ final class BatchedBackfill implements ColumnBackfill {
         .then(
             _ ->
                 Parallel.map(
-                    batches,
-                    CONCURRENT_BATCH_COUNT,
-                    batch -> writeBatch(batch, declined, blockedBatches)))
-        .then(_ -> bufferRows(blockedBatches.stream().flatMap(List::stream).toList()))
+                    batches, CONCURRENT_BATCH_COUNT, batch -> writeBatch(batch, declined, blocked)))
         .map(_ -> declined);
   }
 
   private Promise<Unit> writeBatch(
-      List<Assignment> batch, BitSet declined, List<List<Assignment>> blockedBatches) {
+      List<Assignment> batch, BitSet declined, List<Assignment> blocked) {
     return commitBatch(batch, false)
         .handle(
             remainder -> {
@@ -151,7 +164,7 @@ final class BatchedBackfill implements ColumnBackfill {
             failure -> {
               if (failure instanceof SqlException error
                   && error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE) {
-                blockedBatches.add(batch);
+                blocked.addAll(batch);
                 return Promise.done();
               }
               return Promise.failed(failure);
@@ -324,9 +337,8 @@ final class BatchedBackfill implements ColumnBackfill {
       if (declinesChangedRows && row.version() != assignment.row.version()) {
         declined.add(assignment);
       } else {
-        sources.recordReplacedRow(table.getId(), row);
         @Nullable Object[] values = row.values().clone();
-        Arrays.stream(columnIds).forEach(id -> values[id] = assignment.values[id]);
+        columnIds.forEach(id -> values[id] = assignment.values[id]);
         SortedMap<Integer, Long> timestamps = selectTimestamps(assignment, row);
         if (isBuffered) {
           timestamps.forEach((id, timestamp) -> values[id] = timestamp);
@@ -338,7 +350,8 @@ final class BatchedBackfill implements ColumnBackfill {
                 published,
                 row,
                 values,
-                new BackfillMark(sources.getBackfillStamp(), columnIds[0], timestamps));
+                new BackfillMark(
+                    sources.selectBackfillStamp(row), columnIds.getFirst(), timestamps));
       }
     }
     return declined;

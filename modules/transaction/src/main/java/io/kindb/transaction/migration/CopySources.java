@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +38,13 @@ final class CopySources {
   private static final int NO_TABLE_ID = 0;
 
   private final TransactionState state;
-  private final long backfillStamp;
+  private long backfillStamp;
 
   /** The accessed tables that are altered. */
   private final SortedSet<Integer> tableIds = new TreeSet<>();
 
   /** The tables, altered or not, that the block has read as they were at {@link #snapshot}. */
   private final SortedSet<Integer> snapshotTableIds = new TreeSet<>();
-
-  /** The tables in which a backfill has replaced a version that is newer than the snapshot. */
-  private final Set<Integer> overwrittenTableIds = new TreeSet<>();
 
   /** The tables that are read-only for other sessions, and unchanged since the block's snapshot. */
   private final Set<Integer> unchangedTableIds = new TreeSet<>();
@@ -60,7 +58,7 @@ final class CopySources {
 
   CopySources(TransactionState state) {
     this.state = state;
-    backfillStamp = Row.generateStamp(state.getGateway().loop().getRandom());
+    backfillStamp = generateStamp();
   }
 
   /** Returns the {@link Row#backfillStamp} of the versions that the block's backfills write. */
@@ -126,11 +124,30 @@ final class CopySources {
     return snapshot != null;
   }
 
-  /** Notes the version that a backfill replaces, which the verification cannot see any more. */
-  void recordReplacedRow(int tableId, Row row) {
-    if (isConcurrentWrite(row)) {
-      overwrittenTableIds.add(tableId);
+  /**
+   * Returns the stamp of a backfill's version of {@code replacedRow}. If that is a concurrent
+   * write, the new version counts as one too.
+   */
+  long selectBackfillStamp(Row replacedRow) {
+    return isConcurrentWrite(replacedRow) ? generateStamp() : backfillStamp;
+  }
+
+  /**
+   * Releases the snapshot, and returns a test for the rows that the repeated backfill has yet to
+   * evaluate: all, or with {@code keepsUnchangedRows} those that another session has written since.
+   */
+  Predicate<Row> beginRepetition(boolean keepsUnchangedRows) {
+    long maxKeptVersion =
+        keepsUnchangedRows ? requireNonNull(snapshot).getTimestamp() : Long.MIN_VALUE;
+    if (!keepsUnchangedRows) {
+      backfillStamp = generateStamp();
     }
+    close();
+    return row -> row.version() > maxKeptVersion && row.backfillStamp() != backfillStamp;
+  }
+
+  private long generateStamp() {
+    return Row.generateStamp(state.getGateway().loop().getRandom());
   }
 
   /**
@@ -169,7 +186,6 @@ final class CopySources {
       snapshot = null;
     }
     snapshotTableIds.clear();
-    overwrittenTableIds.clear();
   }
 
   private void setSnapshot(Snapshot readSnapshot) {
@@ -197,9 +213,6 @@ final class CopySources {
   }
 
   private Promise<Unit> verifyTable(TableSchema table, Cancellation cancellation) {
-    if (overwrittenTableIds.contains(table.getId())) {
-      throw createError(table);
-    }
     Consumer<Row> rowCheck =
         row -> {
           if (isConcurrentWrite(row)) {

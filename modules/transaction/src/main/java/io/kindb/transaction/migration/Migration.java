@@ -159,6 +159,21 @@ public final class Migration implements SchemaStaging {
   }
 
   @Override
+  public boolean canRetryDdl(RuntimeException failure, StatementSettings settings) {
+    return getLockRule().canRetryDdl(failure, settings);
+  }
+
+  @Override
+  public Promise<Unit> lockAlteredTables(StatementSettings settings) {
+    return getLockRule().lockAlteredTables(settings);
+  }
+
+  @Override
+  public Promise<Unit> finishBackfills(StatementSettings settings) {
+    return getLockRule().finishBackfills(settings);
+  }
+
+  @Override
   public boolean locksAlteredTables() {
     return getLockRule().isLocking();
   }

@@ -14,6 +14,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.MigrationJob;
+import io.kindb.transaction.RepeatableUpdate;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.StatementBody;
@@ -42,8 +43,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>So does the update of a table without foreign keys, such as that of a tool's version table.
  * </ul>
  *
- * <p>A backfill is not online if concurrent writes have failed its last attempt ({@link
- * BackfillRetries}).
+ * <p>A later lock orders the missed writes before the block instead, by a {@link
+ * BackfillRepetition}. If that is impossible the block fails, and its next attempt is not online
+ * ({@link BackfillRetries}).
  *
  * <p>Invariant: the block sees all or none of each transaction that uses an altered table.
  *
@@ -75,6 +77,9 @@ final class TableLockRule {
   /** The target of the online backfill, as other sessions have it. */
   private @Nullable Table backfilledTable;
 
+  /** Null unless the online backfill can be evaluated again. */
+  private @Nullable BackfillRepetition repetition;
+
   private long backfillStartMillis;
 
   TableLockRule(TransactionState state, MigrationJob job) {
@@ -82,7 +87,7 @@ final class TableLockRule {
     this.job = job;
     sources = new CopySources(state);
     backfillColumns = new BackfillColumns(state);
-    timestamps = new BackfillTimestamps(state, job, sources.getBackfillStamp());
+    timestamps = new BackfillTimestamps(state, job, sources);
     retries = new BackfillRetries(state.getGateway());
   }
 
@@ -105,17 +110,45 @@ final class TableLockRule {
   /** See {@link SchemaStaging#lockForDdl}. */
   Promise<Unit> lockForDdl(
       Set<Integer> tableIds, boolean isAdditive, Catalog view, StatementSettings settings) {
+    checkBackfill();
     List<Integer> timestampedIds = timestamps.listTablesBeforeDdl(view);
     return phase == Phase.LOCKING
-            || (phase == Phase.ONLINE && !(isAdditive && timestampedIds.isEmpty()))
+            || (phase == Phase.ONLINE
+                && (!isAdditive || !timestampedIds.isEmpty() || preventsRepetition(view)))
         ? lockAlteredTables(tableIds, settings)
             .then(_ -> timestamps.bufferTimestamps(timestampedIds, settings))
         : Promise.done();
   }
 
+  /** A rewrite copies the backfill's values, and stops the table's writers in any case. */
+  private boolean preventsRepetition(Catalog view) {
+    return repetition != null
+        && view.tables().stream()
+            .noneMatch(table -> table.id() == requireNonNull(backfilledTable).id());
+  }
+
+  /** See {@link SchemaStaging#finishBackfills}. */
+  Promise<Unit> finishBackfills(StatementSettings settings) {
+    checkBackfill();
+    Promise<Boolean> staysOnline =
+        phase == Phase.ONLINE && sources.hasSnapshot() && !timestamps.getTableIds().isEmpty()
+            ? tryClaimTable(TableClaims.REPETITION_ID)
+            : Promise.of(true);
+    return staysOnline
+        .then(isOnline -> isOnline ? Promise.done() : lockAlteredTables(settings))
+        .then(_ -> timestamps.indexTimestamps(timestamps.getTableIds(), settings));
+  }
+
+  private void checkBackfill() {
+    if (repetition != null) {
+      repetition.checkConsistency();
+    }
+  }
+
   /** See {@link Migration#prepareStatement}. */
   <T> Promise<StatementBody<T>> prepareStatement(
       StatementBody<T> body, TableAccess access, StatementSettings settings) {
+    checkBackfill();
     // Such a statement accesses an altered table, and so locks it.
     List<Integer> timestampedIds = timestamps.listTablesBeforeStatement(access);
     TableAccess.Modification update = access.modification();
@@ -125,6 +158,7 @@ final class TableLockRule {
             prepared ->
                 timestamps
                     .bufferTimestamps(timestampedIds, settings)
+                    .then(_ -> timestamps.indexTimestamps(access.listReachableTableIds(), settings))
                     .map(
                         _ -> {
                           if (isBackfill) {
@@ -182,7 +216,7 @@ final class TableLockRule {
                     job.createBackfillCatalog(),
                     settings.cancellation()));
     if (phase != Phase.NO_ACCESS || !job.isAdditive()) {
-      return lockAlteredTables(sources.listAlteredTableIds(), settings).map(_ -> backfill);
+      return lockAlteredTables(settings).map(_ -> backfill);
     }
     int tableId = update.table().getId();
     backfilledTable =
@@ -192,21 +226,21 @@ final class TableLockRule {
             .orElseThrow();
     return retries
         .isRetry(backfilledTable)
-        .then(isRetry -> isRetry ? Promise.of(false) : tryClaimForBackfill(update))
+        .then(isRetry -> isRetry ? Promise.of(false) : tryClaimForBackfill(body, update))
         .then(
             isClaimed -> {
               if (!isClaimed) {
-                return lockAlteredTables(sources.listAlteredTableIds(), settings)
-                    .map(_ -> backfill);
+                return lockAlteredTables(settings).map(_ -> backfill);
               }
               phase = Phase.ONLINE;
               backfillStartMillis = state.getGateway().loop().getMonotonicMillis();
-              return Promise.of(rows -> runOnline(backfill, tableId, readTableIds, rows));
+              return Promise.of(rows -> runOnline(body, backfill, update, readTableIds, rows));
             });
   }
 
   /** Every concurrent UPDATE reads the backfilled table, but most do not read its timestamps. */
-  private Promise<Boolean> tryClaimForBackfill(TableAccess.Modification update) {
+  private Promise<Boolean> tryClaimForBackfill(
+      StatementBody<?> body, TableAccess.Modification update) {
     int tableId = update.table().getId();
     if (listWrittenTableIds().contains(tableId)) {
       return Promise.of(false);
@@ -214,15 +248,21 @@ final class TableLockRule {
     if (update.timestampColumnIds().isEmpty()) {
       return tryClaimWrittenTables();
     }
-    return ActionTriggers.alwaysReplacesTimestamps(update.table().getTable())
-        ? state
-            .getTableClaims()
-            .tryClaimTable(
-                requireNonNull(backfilledTable),
-                TableClaims.getTimestampsId(tableId),
-                TableClaims.Claimant.BLOCK)
-            .then(isClaimed -> isClaimed ? tryClaimWrittenTables() : Promise.of(false))
-        : Promise.of(false);
+    if (!ActionTriggers.alwaysReplacesTimestamps(update.table().getTable())) {
+      return Promise.of(false);
+    }
+    boolean isRepeatable = body.planRepetition(state.getTransactionSchema().getCurrent()) != null;
+    return (isRepeatable ? Promise.of(true) : tryClaimTable(TableClaims.REPETITION_ID))
+        .then(
+            isClaimed ->
+                isClaimed ? tryClaimTable(TableClaims.getTimestampsId(tableId)) : Promise.of(false))
+        .then(isClaimed -> isClaimed ? tryClaimWrittenTables() : Promise.of(false));
+  }
+
+  private Promise<Boolean> tryClaimTable(int otherTableId) {
+    return state
+        .getTableClaims()
+        .tryClaimTable(requireNonNull(backfilledTable), otherTableId, TableClaims.Claimant.BLOCK);
   }
 
   /** See {@link Migration#finishStatement}. */
@@ -230,11 +270,7 @@ final class TableLockRule {
     return phase != Phase.ONLINE || !sources.hasSnapshot()
         ? Promise.done()
         : tryClaimWrittenTables()
-            .then(
-                isClaimed ->
-                    isClaimed
-                        ? Promise.done()
-                        : lockAlteredTables(sources.listAlteredTableIds(), settings));
+            .then(isClaimed -> isClaimed ? Promise.done() : lockAlteredTables(settings));
   }
 
   /** Yields false if a concurrent writer of the backfilled table has read one of them. */
@@ -246,9 +282,7 @@ final class TableLockRule {
     return Promise.all(
             listWrittenTableIds().stream()
                 .filter(id -> id != table.id())
-                .map(
-                    id ->
-                        state.getTableClaims().tryClaimTable(table, id, TableClaims.Claimant.BLOCK))
+                .map(this::tryClaimTable)
                 .toList())
         .map(granted -> !granted.contains(false));
   }
@@ -267,14 +301,32 @@ final class TableLockRule {
   }
 
   private <T> Promise<T> runOnline(
-      StatementBody<T> backfill, int targetTableId, Set<Integer> readTableIds, RowAccess rows) {
+      StatementBody<T> body,
+      StatementBody<T> backfill,
+      TableAccess.Modification update,
+      Set<Integer> readTableIds,
+      RowAccess rows) {
+    int earlierStatementCount = state.getBuffer().getStatementCount();
     return rows.getReads()
         .copyGlobalSnapshot()
         .then(
             snapshot -> {
-              sources.recordBackfill(targetTableId, readTableIds, snapshot);
+              sources.recordBackfill(update.table().getId(), readTableIds, snapshot);
               snapshot.close();
               return backfill.run(rows);
+            })
+        .map(
+            result -> {
+              RepeatableUpdate statement =
+                  body.planRepetition(
+                      rows.getSchema()
+                          .hideBackfill(update.table().getTable(), update.listAssignedColumnIds()));
+              repetition =
+                  statement == null
+                      ? null
+                      : new BackfillRepetition(
+                          state, job, sources, update, statement, earlierStatementCount);
+              return result;
             });
   }
 
@@ -291,7 +343,7 @@ final class TableLockRule {
                     .recover(
                         failure ->
                             isSerializationFailure(failure)
-                                ? lockAlteredTables(sources.listAlteredTableIds(), settings)
+                                ? lockAlteredTables(settings)
                                 : Promise.failed(failure)));
   }
 
@@ -304,18 +356,44 @@ final class TableLockRule {
               return Promise.start(() -> sources.verifySnapshot(settings.cancellation()))
                   .recover(
                       failure ->
-                          wasOnline && isSerializationFailure(failure)
-                              ? failOnlineBlock(failure)
+                          isSerializationFailure(failure)
+                              ? repeatBackfill(failure, wasOnline, settings)
                               : Promise.failed(failure));
             });
+  }
+
+  /** Fails with {@code conflict}, the error of the verification, if no repetition is possible. */
+  private Promise<Unit> repeatBackfill(
+      RuntimeException conflict, boolean wasOnline, StatementSettings settings) {
+    if (!canRepeatBackfill(settings)) {
+      return wasOnline ? failOnlineBlock(conflict) : Promise.failed(conflict);
+    }
+    timestamps.invalidateIndexes(requireNonNull(backfilledTable).id());
+    // The violated constraint may be one that the block has added since, as NOT VALID.
+    return requireNonNull(repetition)
+        .execute(settings)
+        .recover(
+            failure -> isViolation(failure) ? failOnlineBlock(conflict) : Promise.failed(failure));
+  }
+
+  private boolean canRepeatBackfill(StatementSettings settings) {
+    return repetition != null && sources.hasSnapshot() && repetition.canExecute(settings);
+  }
+
+  /** See {@link SchemaStaging#canRetryDdl}. */
+  boolean canRetryDdl(RuntimeException failure, StatementSettings settings) {
+    return phase == Phase.ONLINE && isViolation(failure) && canRepeatBackfill(settings);
+  }
+
+  /** See {@link SchemaStaging#lockAlteredTables}. */
+  Promise<Unit> lockAlteredTables(StatementSettings settings) {
+    return lockAlteredTables(sources.listAlteredTableIds(), settings);
   }
 
   /** See {@link SchemaStaging#handleDdlFailure}. */
   Promise<Unit> handleDdlFailure(RuntimeException failure) {
     // A write that the backfill has missed may be what violates the new constraint.
-    return phase == Phase.ONLINE
-            && failure instanceof SqlException error
-            && error.getSqlState().getCode().startsWith("23")
+    return phase == Phase.ONLINE && isViolation(failure)
         ? failOnlineBlock(failure)
         : Promise.failed(failure);
   }
@@ -328,6 +406,10 @@ final class TableLockRule {
         : retries
             .recordFailure(requireNonNull(backfilledTable))
             .handle(_ -> Promise.failed(failure), _ -> Promise.failed(failure));
+  }
+
+  private static boolean isViolation(RuntimeException failure) {
+    return failure instanceof SqlException error && error.getSqlState().getCode().startsWith("23");
   }
 
   private static boolean isSerializationFailure(RuntimeException failure) {

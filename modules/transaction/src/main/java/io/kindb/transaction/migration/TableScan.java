@@ -11,15 +11,36 @@ import io.kindb.kvclient.read.KeyValue;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.RowCursor;
+import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.buffer.RowReader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** Scans the stored rows of a table, without the transaction's buffered changes. */
+/** Scans a table. A {@link KeyReader} has only the stored rows, without the buffered changes. */
 public final class TableScan {
   private TableScan() {}
+
+  /**
+   * Passes each page of rows, as the statement sees them at a global snapshot, to {@code visitor}.
+   */
+  static <T> Promise<Unit> visitRowPages(
+      RowAccess rows, TableSchema table, Function<List<Row>, Promise<T>> visitor) {
+    return rows.getReads()
+        .requireGlobalSnapshot()
+        .then(
+            _ -> {
+              RowCursor cursor = rows.getReads().scanRows(ScanRange.forTable(table));
+              return Promise.repeatWhile(
+                  () ->
+                      cursor
+                          .fetchRows()
+                          .then(page -> visitor.apply(page).map(_ -> !page.isEmpty())));
+            });
+  }
 
   static Promise<Long> countRows(KeyReader keys, int tableId) {
     return visitPages(keys, tableId, _ -> Promise.done());
