@@ -28,8 +28,24 @@ The same nodes at 4,000 requests/s, in three alternating rounds. Other tests sha
 | Eight partitions are preloaded at once | 45; 22; 32 | 2,132; 515; 2,636 |
 | And the table files are read sequentially at the start | 35; 16; 16 | 1,163; 321; 310 |
 
-**The concurrent preload alone shows no gain here.** These nodes have no idle CPU, whereas the large cluster's loops had. I did not run the prefetch alone.
-It reads up to two fifths of the node's memory at every start, which competes with the log for the disk. That cost was not measured on a slow disk.
+**The concurrent preload alone shows no gain here.** These nodes have no idle CPU, whereas the large cluster's loops had.
+The prefetch reads up to two fifths of the node's memory at every start, which competes with the log for the disk. That cost was not measured on a slow disk.
+
+## The prefetch and the workers' placement, each by itself
+
+Three nodes with four quiet CPUs, three loops and 4 GB each held 10 million rows. Each run copied their stores, dropped them from the page cache and started the nodes without a warm-up.
+The mix then offered 20,000 requests/s for three periods of 8 s, and 70,000 for a fourth. A temporary switch turned off either the prefetch or the [rule](hop-latency.md) that lets workers use all CPUs while they wait in the run queue. No answer was wrong.
+
+| Position in its pair of runs | Variant | First period, thousand requests/s | Second period, p99 in ms | Fourth period, thousand requests/s |
+|---|---|---|---|---|
+| First | With both | 6.5; 5.8; 7.6 | 251; 191; 55 | 33; 29; 39 |
+| First | Without the prefetch | 4.5; 5.8; 6.7 | 1,081; 373; 215 | 35; 37; 40 |
+| Second | With both | 8.0; 9.3; 9.0 | 34; 18; 25 | 41; 38; 44 |
+| Second | Without the rule | 8.3; 10.7; 10.0 | 160; 20; 17 | 37; 41; 50 |
+
+I first compared the two runs of each pair, and concluded that the rule costs a third of the first period's rate. But the same build is that much faster as a pair's second run, so only equal positions can be compared.
+**The prefetch shortens the tail of the second period by a factor of two to four. The rule shows no gain here**, and may cost a tenth in the first period.
+It stays, because these loops were busy, whereas those of the 48 machines left most of their CPUs idle while five workers waited. Its gain there is not measured by itself.
 
 ## On 48 machines
 

@@ -59,7 +59,7 @@ The p50 of all requests on A, in ms, as the median of two to four windows.
 - **One owner** gained 9% on A, but lost 7% on B, was equal on C, and lowered the saturated rate by 7% on B. It was dropped.
 - **One loop**, pinned, on D: 0.58 cores instead of 0.84, a run queue of 0.09 instead of 0.65, and a p50 of 10.0 instead of 12.3. It ran later, and at equal withheld time the gain is about 10%. Two loops had 14.0, on worse hosts.
   On 48 machines it gained nothing and saturated a sixth lower ([below](#beside-release-040)), so the default stays.
-- **Workers on all CPUs** cost 4 to 9% on B. So they still leave the spare CPU only under a backlog, which now includes their run-queue time. That gain is not measured.
+- **Workers on all CPUs** cost 4 to 9% on B. So they still leave the spare CPU only under a backlog, which now includes their run-queue time. On local nodes that rule [shows no gain](cold-restart.md#the-prefetch-and-the-workers-placement-each-by-itself).
 
 ## Frames
 
