@@ -50,6 +50,7 @@ final class PartitionRoute {
   private static final class Delivery extends LinkedSet.Element<Delivery> {
     final Promise<PartitionResponse> result = new Promise<>();
     final PartitionRequest.Envelope envelope;
+    final long startMillis;
     final long deadlineMillis;
 
     /** The node of the latest call, or {@link Network#NO_NODE} while parked. */
@@ -59,8 +60,9 @@ final class PartitionRoute {
     int callCount;
     int redirectCount;
 
-    Delivery(PartitionRequest.Envelope envelope, long deadlineMillis) {
+    Delivery(PartitionRequest.Envelope envelope, long startMillis, long deadlineMillis) {
       this.envelope = envelope;
+      this.startMillis = startMillis;
       this.deadlineMillis = deadlineMillis;
     }
   }
@@ -70,6 +72,7 @@ final class PartitionRoute {
   private final int partitionId;
   private final IntFunction<NodeActivity> activities;
   private final PingLimiter pingLimiter;
+  private final SlowRequestLog slowRequestLog;
 
   /** Receives the id of each node that redirects a request. */
   private final IntConsumer redirectListener;
@@ -104,9 +107,11 @@ final class PartitionRoute {
       int partitionId,
       IntFunction<NodeActivity> activities,
       PingLimiter pingLimiter,
+      SlowRequestLog slowRequestLog,
       IntConsumer redirectListener) {
     this.redirectListener = redirectListener;
     this.pingLimiter = pingLimiter;
+    this.slowRequestLog = slowRequestLog;
     this.activities = activities;
     this.loop = loop;
     this.cluster = cluster;
@@ -194,7 +199,7 @@ final class PartitionRoute {
       PartitionRequest<?> request, long deadlineMillis, WorkClass workClass) {
     var delivery =
         new Delivery(
-            new PartitionRequest.Envelope(partitionId, request, workClass), deadlineMillis);
+            new PartitionRequest.Envelope(partitionId, request, workClass), loop.getMonotonicMillis(), deadlineMillis);
     boolean isLeaderUnknown = leaderMissing || getLeaderNodeId() == Network.NO_NODE;
     deliveries.addElement(delivery);
     nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);
@@ -270,9 +275,22 @@ final class PartitionRoute {
     }
     for (Delivery delivery : expired) {
       String problem = leaderMissing ? "has no reachable leader" : "did not answer in time";
-      deliveries.removeElement(delivery);
+      removeDelivery(delivery);
       delivery.result.fail(
           new UnreachableException("partition %d %s".formatted(partitionId, problem)));
+    }
+  }
+
+  private void removeDelivery(Delivery delivery) {
+    deliveries.removeElement(delivery);
+    if (!delivery.result.isDone()) {
+      slowRequestLog.recordRequest(
+          delivery.envelope,
+          delivery.nodeId,
+          delivery.callCount,
+          delivery.startMillis,
+          delivery.callMillis,
+          loop.getMonotonicMillis());
     }
   }
 
@@ -301,7 +319,7 @@ final class PartitionRoute {
       pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
       expectsRedirect &= nodeId != leaderNodeId;
       activities.apply(nodeId).recordLeadership();
-      deliveries.removeElement(delivery);
+      removeDelivery(delivery);
       delivery.result.complete(response);
     } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {
       delivery.nodeId = Network.NO_NODE;

@@ -68,6 +68,7 @@ public final class PartitionRouter {
 
   private final ClusterVersion clusterVersion;
   private final PingLimiter pingLimiter;
+  private final SlowRequestLog slowRequestLog = new SlowRequestLog();
   private final NodeClocks nodeClocks;
   private final ParallelConfirmer parallelConfirmer;
   private final ForwardedRows forwardedRows;
@@ -508,7 +509,7 @@ public final class PartitionRouter {
     if (route == null) {
       route =
           new PartitionRoute(
-              loop, cluster, partitionId, this::getActivity, pingLimiter, redirectListener);
+              loop, cluster, partitionId, this::getActivity, pingLimiter, slowRequestLog, redirectListener);
       routes[partitionId] = route;
     }
     return route;

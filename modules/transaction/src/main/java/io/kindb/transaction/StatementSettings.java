@@ -1,5 +1,6 @@
 package io.kindb.transaction;
 
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.partition.protocol.DeletePage;
@@ -29,7 +30,8 @@ public record StatementSettings(
     Consumer<SqlException> noticeListener,
     @Nullable ConnectionAccount account,
     int roleId,
-    @Nullable RowEvaluator evaluator) {
+    @Nullable RowEvaluator evaluator,
+    StatementWaits waits) {
   /** Creates the settings of internal work. */
   public StatementSettings(
       long cascadeWaitMillis,
@@ -51,7 +53,8 @@ public record StatementSettings(
         noticeListener,
         account,
         roleId,
-        null);
+        null,
+        StatementWaits.createUntimed());
   }
 
   /** Creates settings with {@link LockSettings#DEFAULT}. */

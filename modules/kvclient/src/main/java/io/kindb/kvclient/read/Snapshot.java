@@ -3,6 +3,7 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.ReadTime;
@@ -50,6 +51,7 @@ public final class Snapshot {
   private int restartCount;
   private List<KeyRange> coveredRanges = List.of();
   private @Nullable SnapshotPin pin;
+  private @Nullable StatementWaits waits;
   private @Nullable Promise<?> pendingTimestamp;
 
   public Snapshot(Gateway gateway) {
@@ -62,6 +64,15 @@ public final class Snapshot {
     this.repeatable = repeatable;
     startMillis = gateway.loop().getMonotonicMillis();
     readSet = new ReadSet(gateway);
+  }
+
+  /** Sets the recipient of the time that barriers and pins take. */
+  public void setWaits(StatementWaits waits) {
+    this.waits = waits;
+  }
+
+  <T> Promise<T> measureWait(StatementWaits.Phase phase, Promise<T> wait) {
+    return waits == null ? wait : waits.measureWait(phase, wait);
   }
 
   public boolean hasNoUncertaintyInterval() {

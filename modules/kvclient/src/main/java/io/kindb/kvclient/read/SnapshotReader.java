@@ -2,6 +2,7 @@ package io.kindb.kvclient.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
@@ -66,7 +67,7 @@ final class SnapshotReader {
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =
-        chooseGlobalTimestamp(pinsTombstones)
+        snapshot.measureWait(Phase.GLOBAL_BARRIER, chooseGlobalTimestamp(pinsTombstones))
             .then(
                 timestamp -> {
                   snapshot.useGlobalTimestamp(
@@ -147,7 +148,7 @@ final class SnapshotReader {
         .then(
             response -> {
               boolean needsPin = response instanceof PartitionResponse.SnapshotUnavailable;
-              return (needsPin ? sender.interruptOnCancel(pin.acquire()) : Promise.done())
+              return (needsPin ? target.measureWait(Phase.PIN, sender.interruptOnCancel(pin.acquire())) : Promise.done())
                   .then(
                       _ ->
                           needsPin && pin.getNodeId(partitionId) != Network.NO_NODE
@@ -170,8 +171,8 @@ final class SnapshotReader {
                 : List.of(),
             1 << (target.getRestartCount() - 1));
     Promise<Unit> barrier =
-        new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
-            .choosePartialTimestamp(readIds, entries, target.isFirstBarrier())
+        target.measureWait(Phase.PARTIAL_BARRIER, new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
+            .choosePartialTimestamp(readIds, entries, target.isFirstBarrier()))
             .map(
                 timestamp -> {
                   if (timestamp.isEmpty()) {

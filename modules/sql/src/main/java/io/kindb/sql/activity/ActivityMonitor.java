@@ -1,5 +1,6 @@
 package io.kindb.sql.activity;
 
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
 import io.kindb.sql.parser.LiteralMasker;
@@ -94,16 +95,17 @@ public final class ActivityMonitor {
     statistics.addErrors(sqlState.getCode(), 1);
   }
 
-  void logSlowStatement(int processId, String query, long durationMicros, SqlState outcome) {
+  void logSlowStatement(int processId, String query, long durationMicros, SqlState outcome, StatementWaits waits) {
     if (recentSlowCount++ == 0) {
       loop.schedule(1000, this::endLogPeriod);
     }
     if (recentSlowCount <= MAX_LINES_PER_SECOND) {
       LOGGER.info(
-          "slow statement: durationMillis={} processId={} sqlState={}: {}",
+          "slow statement: durationMillis={} processId={} sqlState={} {}: {}",
           durationMicros / 1000,
           processId,
           outcome.getCode(),
+          waits.formatSummary(),
           LiteralMasker.maskLiterals(query));
     }
   }

@@ -1,5 +1,6 @@
 package io.kindb.sql.activity;
 
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -16,6 +17,7 @@ public final class SessionActivity {
   private final int processId;
   private final int roleId;
   private final DatabaseEntry database;
+  private final StatementWaits waits;
   private String query = "";
 
   /** Whether {@link #query} is truncated, and its complete text has the word "password". */
@@ -45,6 +47,11 @@ public final class SessionActivity {
     this.monitor = monitor;
     this.processId = processId;
     stateChangeMicros = sessionStartMicros;
+    waits = new StatementWaits(() -> monitor.getMonotonicNanos() / 1_000_000);
+  }
+
+  public StatementWaits getWaits() {
+    return waits;
   }
 
   /** Returns the part of {@code sql} that is retained for reports. */
@@ -93,6 +100,7 @@ public final class SessionActivity {
     queryStartMicros = wallClockMicros;
     stateChangeMicros = wallClockMicros;
     queryStartNanos = monitor.getMonotonicNanos();
+    waits.startQuery(queryStartNanos / 1_000_000);
   }
 
   /** A query of several statements counts as the kind of its last. */
@@ -124,7 +132,7 @@ public final class SessionActivity {
       stateChangeMicros = queryStartMicros + durationMicros;
       monitor.recordStatement(kind, stateChangeMicros, durationMicros);
       if (slowThresholdMillis >= 0 && durationMicros >= slowThresholdMillis * 1000) {
-        monitor.logSlowStatement(processId, query, durationMicros, outcome);
+        monitor.logSlowStatement(processId, query, durationMicros, outcome, waits);
       }
     } else if (failure != null && parsedText != null) {
       monitor.recordQuery(

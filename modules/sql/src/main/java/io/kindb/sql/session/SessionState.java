@@ -277,7 +277,8 @@ final class SessionState implements SessionContext {
         notice -> sendNotice(SessionClient.Severity.NOTICE, notice),
         account,
         role.getId(),
-        getRowEvaluator());
+        getRowEvaluator(),
+        activity.getWaits());
   }
 
   private RowEvaluator getRowEvaluator() {

@@ -1,5 +1,6 @@
 package io.kindb.transaction.database;
 
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Gateway;
@@ -44,7 +45,14 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body) {
-    return resources.statementQueue().executeStatement(() -> runAutocommit(settings, body));
+    Phase callerPhase = settings.waits().startPhase(Phase.ADMISSION);
+    return resources
+        .statementQueue()
+        .executeStatement(
+            () -> {
+              settings.waits().startPhase(callerPhase);
+              return runAutocommit(settings, body);
+            });
   }
 
   private <T> Promise<T> runAutocommit(StatementSettings settings, StatementBody<T> body) {

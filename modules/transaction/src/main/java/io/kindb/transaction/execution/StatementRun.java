@@ -2,6 +2,7 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -85,8 +86,13 @@ public final class StatementRun<T> {
 
   public Promise<T> execute() {
     state.retainLocks();
+    Phase callerPhase = settings.waits().startPhase(Phase.BODY);
     return Promise.repeatWhile(this::runAttempt)
-        .andFinally(this::closeSnapshot)
+        .andFinally(
+            () -> {
+              closeSnapshot();
+              settings.waits().startPhase(callerPhase);
+            })
         .map(_ -> requireNonNull(result));
   }
 
@@ -167,6 +173,7 @@ public final class StatementRun<T> {
     if (statementAttempt != null) {
       prepareSnapshot(schema, statementAttempt.getReads());
     }
+    snapshot.setWaits(settings.waits());
     var attempt = new StatementAttempt(state, schema, snapshot, settings, mode, statementAttempt);
     statementAttempt = attempt;
     // Pinned reads confirm no version, and an unconfirmed lock request fails on any newer one.
@@ -243,6 +250,7 @@ public final class StatementRun<T> {
       return Promise.done();
     }
     writeAttempt = new WriteAttempt(attempt, kind, schema);
+    settings.waits().startPhase(Phase.CHECKS);
     return writeAttempt.execute(writeSet, !mode.hasFlag(Flag.VERIFIES_CHECKS));
   }
 
@@ -306,12 +314,16 @@ public final class StatementRun<T> {
     if (statementAttempt != null && statementAttempt.undoNestedChanges()) {
       result = null;
     }
+    settings.waits().startPhase(Phase.RETRY);
     Promise<Unit> retried =
         failure instanceof RetryException retry
             ? Promise.start(() -> prepareRetry(schema, retry))
             : Promise.failed(failure);
     return retried.handle(
-        _ -> Promise.of(true),
+        _ -> {
+          settings.waits().startPhase(Phase.BODY);
+          return Promise.of(true);
+        },
         error -> state.releaseStatementLocks(0).then(_ -> Promise.failed(error)));
   }
 
@@ -325,6 +337,7 @@ public final class StatementRun<T> {
     // An attempt that was not locking finds the lock again, and waits for it, in its new mode.
     LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
     mode = transition.nextMode();
+    settings.waits().recordRetry(retry.getReason());
 
     if (retries == null) {
       retries = new RetryWait(state, settings.lockSettings());

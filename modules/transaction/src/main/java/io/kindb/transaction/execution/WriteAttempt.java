@@ -2,6 +2,7 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -319,6 +320,7 @@ final class WriteAttempt {
     if (scope.buffer().getReservedBytes() > 0) {
       TransactionSize.checkPrepareSizes(request);
     }
+    settings.waits().startPhase(Phase.COMMIT);
     return state
         .getPermitClient()
         .runCommit(request, () -> sendAttempt(request), settings.cancellation()::throwIfCancelled)
@@ -372,7 +374,7 @@ final class WriteAttempt {
 
     return cascadeRoots.isEmpty()
         ? Promise.done()
-        : new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots);
+        : settings.waits().measureWait(Phase.CASCADE, new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots));
   }
 
   /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */
