@@ -105,6 +105,13 @@ public final class KeyReader {
 
   /** Makes the snapshot certain, so that no read restarts. Restarts the attempt if it has read. */
   public Promise<Unit> requireGlobalTimestamp() {
+    if (snapshot != null) {
+      SnapshotPin pin = snapshot.getPin();
+      if (pin != null && pin.isOverdue()) {
+        return Promise.failed(restartWithGlobalTimestamp());
+      }
+      snapshot.setPinLazy(false);
+    }
     return snapshotReader.requireGlobalTimestamp();
   }
 
@@ -131,9 +138,12 @@ public final class KeyReader {
     return recorder.validateReads();
   }
 
-  /** Lets short scans of all partitions save a round, at the risk of a restart. */
+  /** Lets short scans of all partitions save a round, and few reads a pin, but risk a restart. */
   public void setUncertainScansAllowed(boolean allowed) {
     uncertainScansAllowed = allowed;
+    if (snapshot != null) {
+      snapshot.setPinLazy(allowed);
+    }
   }
 
   /** Returns whether a short scan of many partitions may go ahead without a global snapshot. */
@@ -240,6 +250,7 @@ public final class KeyReader {
 
   /** Reads {@code keys} into {@code rows}, and leaves null where they exceed {@code maxBytes}. */
   Promise<?> fillRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
+    countReads(keys.size());
     keys.forEach(key -> recorder.recordRequest(Keys.getPartitionId(key)));
     RowFetch fetch = startFetch(keys, maxBytes);
     if (fetch == null) {
@@ -287,6 +298,12 @@ public final class KeyReader {
         keys,
         maxBytes / keys.size(),
         readSet == null ? Int2LongMaps.EMPTY_MAP : readSet.getStartClocks());
+  }
+
+  private void countReads(int readCount) {
+    if (snapshot != null) {
+      snapshot.countReads(readCount);
+    }
   }
 
   private static boolean spansPartitions(List<byte[]> keys) {
@@ -412,6 +429,7 @@ public final class KeyReader {
       int limit,
       int maxBytes,
       Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory) {
+    countReads(1);
     recorder.recordRequest(range.getPartitionId());
     return sendRead(range.getPartitionId(), true, requestFactory)
         .map(

@@ -38,6 +38,12 @@ public final class Snapshot {
   /** A statement that loses its history after this long needs a pin. */
   private static final long MAX_UNPINNED_MILLIS = 10_000;
 
+  /** An attempt with more reads of rows and pages pins all partitions. */
+  private static final int MAX_LAZY_READ_COUNT = 256;
+
+  /** A statement's later global timestamps pin all partitions, so that it finishes. */
+  private static final int MAX_LAZY_TIMESTAMP_COUNT = 3;
+
   private final Gateway gateway;
   private final long startMillis;
   private final ReadSet readSet;
@@ -49,6 +55,11 @@ public final class Snapshot {
   private boolean retainsCatalog;
   private boolean globalTimestampRequired;
   private int restartCount;
+  private int globalTimestampCount;
+
+  /** The reads that the attempt may still make with a lazy {@link SnapshotPin}. */
+  private int remainingLazyReadCount;
+
   private List<KeyRange> coveredRanges = List.of();
   private @Nullable SnapshotPin pin;
   private @Nullable StatementWaits waits;
@@ -64,6 +75,32 @@ public final class Snapshot {
     this.repeatable = repeatable;
     startMillis = gateway.loop().getMonotonicMillis();
     readSet = new ReadSet(gateway);
+  }
+
+  /** Closes this snapshot, and returns a new one for the next attempt of its statement. */
+  public Snapshot createReplacement() {
+    close();
+    var replacement = new Snapshot(gateway);
+    replacement.globalTimestampCount = globalTimestampCount;
+    return replacement;
+  }
+
+  /** Declares whether the attempt can be repeated without an effect, and so needs no full pin. */
+  void setPinLazy(boolean isLazy) {
+    remainingLazyReadCount = isLazy ? MAX_LAZY_READ_COUNT : 0;
+    updatePin();
+  }
+
+  /** Must precede each read of {@code readCount} rows or pages. */
+  void countReads(int readCount) {
+    remainingLazyReadCount = Math.max(0, remainingLazyReadCount - readCount);
+    updatePin();
+  }
+
+  private void updatePin() {
+    if (pin != null) {
+      pin.setLazy(remainingLazyReadCount > 0 && globalTimestampCount <= MAX_LAZY_TIMESTAMP_COUNT);
+    }
   }
 
   /** Sets the recipient of the time that barriers and pins take. */
@@ -261,6 +298,8 @@ public final class Snapshot {
             pinsTombstones,
             gateway.loop().getRandom().nextLong());
     pin.addOwner(this);
+    globalTimestampCount++;
+    updatePin();
     if (closed) {
       releasePin();
     }

@@ -1,5 +1,7 @@
 package io.kindb.kvclient.read;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a global snapshot readable for as long as it is open. Partitions retain old row versions
  * only briefly, so a snapshot that is still open after {@link #PIN_DELAY_MILLIS} is pinned on every
  * partition. A pin is read from the node that took it, so it survives moves and leader changes.
+ *
+ * <p>A <i>lazy</i> pin is taken only at the partitions that refuse a read, since a request to every
+ * partition for each slow statement would make all other statements slow too.
  */
 final class SnapshotPin {
   private static final long PIN_DELAY_MILLIS = 1_000;
@@ -35,10 +40,16 @@ final class SnapshotPin {
   private final int[] nodeIds;
 
   private final List<Snapshot> owners = new ArrayList<>(1);
+
+  /** The requests of {@link #acquirePartition}, by partition id. */
+  private final Int2ObjectMap<Promise<Unit>> lazyAcquisitions = new Int2ObjectOpenHashMap<>(0);
+
   private EventLoop.Timer timer;
   private @Nullable Promise<Unit> acquisition;
   private boolean released;
   private boolean shared;
+  private boolean isLazy;
+  private boolean isDue;
   private boolean delaysDecommission;
 
   SnapshotPin(
@@ -48,7 +59,7 @@ final class SnapshotPin {
     this.timestamp = timestamp;
     this.pinId = pinId;
     nodeIds = new int[partitionCount + 1];
-    timer = gateway.loop().schedule(PIN_DELAY_MILLIS, this::acquire);
+    timer = gateway.loop().schedule(PIN_DELAY_MILLIS, this::markDue);
   }
 
   static SnapshotPin borrowPin(Gateway gateway, PinLocations locations) {
@@ -115,6 +126,45 @@ final class SnapshotPin {
       return Promise.done();
     }
     if (acquisition == null) {
+      startRenewals();
+      acquisition =
+          Parallel.forEachPartition(
+              nodeIds.length - 1,
+              id -> lazyAcquisitions.containsKey(id.intValue()) ? lazyAcquisitions.get(id.intValue()) : pinPartition(id));
+    }
+    return acquisition;
+  }
+
+  /** As {@link #acquire}, but a lazy pin asks only {@code partitionId}. */
+  Promise<Unit> acquirePartition(int partitionId) {
+    if (!isLazy || acquisition != null || released) {
+      return acquire();
+    }
+    startRenewals();
+    isDue = true;
+    return lazyAcquisitions.computeIfAbsent(partitionId, (int id) -> pinPartition(id));
+  }
+
+  /** Pins all partitions now if that has been omitted and {@code newIsLazy} is false. */
+  void setLazy(boolean newIsLazy) {
+    isLazy = newIsLazy;
+    if (isOverdue() && !isLazy) {
+      acquire();
+    }
+  }
+
+  /** Returns whether the pin was lazy when it became due, so that a partition may lack the rows. */
+  boolean isOverdue() {
+    return isDue && acquisition == null;
+  }
+
+  private void markDue() {
+    isDue = true;
+    setLazy(isLazy);
+  }
+
+  private void startRenewals() {
+    if (lazyAcquisitions.isEmpty()) {
       // Otherwise overlapping snapshots would keep a drained node in the cluster without a limit.
       delaysDecommission = !gateway.cluster().isNodeDrained(gateway.network().getLocalNodeId());
       if (delaysDecommission) {
@@ -122,9 +172,7 @@ final class SnapshotPin {
       }
       timer.cancel();
       timer = gateway.loop().schedule(RENEWAL_INTERVAL_MILLIS, this::renew);
-      acquisition = Parallel.forEachPartition(nodeIds.length - 1, this::pinPartition);
     }
-    return acquisition;
   }
 
   /**

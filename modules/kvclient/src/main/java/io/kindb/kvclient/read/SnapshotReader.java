@@ -148,7 +148,7 @@ final class SnapshotReader {
         .then(
             response -> {
               boolean needsPin = response instanceof PartitionResponse.SnapshotUnavailable;
-              return (needsPin ? target.measureWait(Phase.PIN, sender.interruptOnCancel(pin.acquire())) : Promise.done())
+              return (needsPin ? target.measureWait(Phase.PIN, sender.interruptOnCancel(pin.acquirePartition(partitionId))) : Promise.done())
                   .then(
                       _ ->
                           needsPin && pin.getNodeId(partitionId) != Network.NO_NODE
@@ -197,7 +197,7 @@ final class SnapshotReader {
         || retry.getReason() != Reason.STALE_CATALOG) {
       return Promise.failed(failure);
     }
-    return pin.acquire()
+    return requireNonNull(snapshot).measureWait(Phase.PIN, pin.acquirePartition(partitionId))
         .then(
             _ ->
                 pin.getNodeId(partitionId) == Network.NO_NODE || sender.isRestarted()

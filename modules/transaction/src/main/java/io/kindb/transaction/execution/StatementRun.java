@@ -465,8 +465,7 @@ public final class StatementRun<T> {
   private void replaceSnapshot() {
     mode = mode.withoutFlag(Flag.NEEDS_NEW_SNAPSHOT);
     if (!isRepeatableRead() && !hasPinnedView()) {
-      snapshot.close();
-      snapshot = new Snapshot(state.getGateway());
+      snapshot = snapshot.createReplacement();
     }
   }
 
