@@ -56,14 +56,18 @@ public record HealthView(
             .anyMatch(millis -> isDistant(millis, 0));
   }
 
-  /** Returns {@link #listBestSuccessors} if their {@link LeaderRank} is above this node's. */
+  /**
+   * Returns {@link #listBestSuccessors} if their {@link LeaderRank} is above this node's. A slow
+   * loop or a high latency does not lower that against a voter with slow reads.
+   */
   public List<Integer> listBetterLeaders(Configuration configuration) {
     if (!mayHaveBetterLeaders()) {
       return List.of();
     }
     LeaderRank localRank = computeRank(localNodeId, configuration);
+    LeaderRank readerRank = computeRank(localNodeId, local.withoutSlowLoopOrLatency(), configuration);
     return listBestSuccessors(configuration).stream()
-        .filter(nodeId -> computeRank(nodeId, configuration).compareTo(localRank) > 0)
+        .filter(nodeId -> computeRank(nodeId, configuration).compareTo(getHealth(nodeId).hasSlowReads() ? readerRank : localRank) > 0)
         .toList();
   }
 
@@ -82,24 +86,30 @@ public record HealthView(
 
   /**
    * Returns the voters that read much sooner than this node, and would not pass the group back. So
-   * this node is ranked as they see it, without the links that have just failed.
+   * this node is ranked as they see it, without the links that have just failed. A voter with a slow
+   * loop or a high latency counts only if no other does.
    */
   public List<Integer> listFasterReaders(Configuration configuration, Predicate<Integer> isLinkUp) {
     NodeHealth reported =
         local.withLinkedNodeIds(local.linkedNodeIds().stream().filter(isLinkUp).toList());
-    LeaderRank localRank =
-        LeaderRank.computeRank(
-            localNodeId,
-            configuration,
-            nodeId -> nodeId == localNodeId ? reported : getHealth(nodeId));
-    return configuration.voters().stream()
-        .filter(reported.linkedNodeIds()::contains)
-        .filter(nodeId -> computeRank(nodeId, configuration).compareTo(localRank) >= 0)
-        .filter(
-            nodeId ->
-                local.readDelayMicros()
-                    >= SLOW_READ_PEER_RATIO * getHealth(nodeId).readDelayMicros())
-        .toList();
+    LeaderRank localRank = computeRank(localNodeId, reported, configuration);
+    List<Integer> readerIds =
+        configuration.voters().stream()
+            .filter(reported.linkedNodeIds()::contains)
+            .filter(nodeId -> computeRank(nodeId, getHealth(nodeId).withoutSlowLoopOrLatency(), configuration).compareTo(localRank) >= 0)
+            .filter(
+                nodeId ->
+                    local.readDelayMicros()
+                        >= SLOW_READ_PEER_RATIO * estimateReadMicros(getHealth(nodeId)))
+            .toList();
+    List<Integer> healthyIds =
+        readerIds.stream().filter(nodeId -> !getHealth(nodeId).isDegraded()).toList();
+    return healthyIds.isEmpty() ? readerIds : healthyIds;
+  }
+
+  private static long estimateReadMicros(NodeHealth peer) {
+    return peer.readDelayMicros()
+        + (peer.isDegraded() ? peer.loopDelayMicros() + peer.linkDelayMicros() : 0);
   }
 
   /** Returns whether this node may ask for further leaderships now. */
@@ -224,6 +234,11 @@ public record HealthView(
 
   private LeaderRank computeRank(int nodeId, Configuration configuration) {
     return LeaderRank.computeRank(nodeId, configuration, this::getHealth);
+  }
+
+  /** Returns the rank that {@code nodeId} would have with {@code health}. */
+  private LeaderRank computeRank(int nodeId, NodeHealth health, Configuration configuration) {
+    return LeaderRank.computeRank(nodeId, configuration, id -> id == nodeId ? health : getHealth(id));
   }
 
   private NodeHealth getHealth(int nodeId) {

@@ -67,6 +67,11 @@ public record NodeHealth(
         areReadsSlow);
   }
 
+  /** Clears the problems that cost a request milliseconds, where slow reads may cost seconds. */
+  public NodeHealth withoutSlowLoopOrLatency() {
+    return withSlowness(/* isLoopSlow= */ false, /* isLatencyHigh= */ false, hasSlowReads);
+  }
+
   public NodeHealth withLinkedNodeIds(List<Integer> nodeIds) {
     return new NodeHealth(
         hasSlowDisk,
