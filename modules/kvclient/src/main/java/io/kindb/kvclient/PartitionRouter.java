@@ -1,5 +1,6 @@
 package io.kindb.kvclient;
 
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.SqlException;
@@ -369,7 +370,7 @@ public final class PartitionRouter {
       @Nullable RowProjection projection,
       int partitionCount) {
     List<Integer> partitionIds = IntStream.rangeClosed(1, partitionCount).boxed().toList();
-    if (!partitionIds.stream().allMatch(this::acceptsMergedScan)) {
+    if (!partitionIds.stream().allMatch(id -> acceptsMergedScan(id, scan.time()))) {
       return Promise.of(Optional.empty());
     }
     return sendMergedScans(scan, limit, projection, partitionIds, /* allowsPartialAnswers= */ false)
@@ -378,12 +379,12 @@ public final class PartitionRouter {
   }
 
   /** Returns whether the partition has a presumed leader whose node answers batches. */
-  public boolean acceptsMergedScan(int partitionId) {
+  public boolean acceptsMergedScan(int partitionId, ReadTime time) {
     PartitionRoute route = getRoute(partitionId);
     int nodeId = route.getLastLeaderNodeId();
     return !route.isLeaderMissing()
         && nodeId != Network.NO_NODE
-        && getBatcher(nodeId).isAvailable();
+        && getBatcher(nodeId).acceptsMergedScan(time);
   }
 
   /** Yields answers that each of {@code partitionIds} is part of, or is omitted from. */
@@ -396,7 +397,7 @@ public final class PartitionRouter {
     var partitionsByNodeId = new Int2ObjectLinkedOpenHashMap<IntList>();
     for (int partitionId : partitionIds) {
       int nodeId =
-          acceptsMergedScan(partitionId)
+          acceptsMergedScan(partitionId, scan.time())
               ? getRoute(partitionId).getLastLeaderNodeId()
               : Network.NO_NODE;
       partitionsByNodeId.computeIfAbsent(nodeId, _ -> new IntArrayList()).add(partitionId);

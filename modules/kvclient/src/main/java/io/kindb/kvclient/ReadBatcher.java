@@ -2,6 +2,7 @@ package io.kindb.kvclient;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.partition.FollowedTerms;
@@ -39,6 +40,9 @@ final class ReadBatcher {
    * the slow one.
    */
   private static final long CONFIRMATION_SUSPENSION_MILLIS = 3_000;
+
+  /** Exceeds the time after which a silent leader is replaced. */
+  private static final long BARRIER_CALL_TIMEOUT_MILLIS = 800;
 
   private record RowTarget(RowFetch fetch, int position) {}
 
@@ -103,6 +107,20 @@ final class ReadBatcher {
     return !suspended && !activity.silent;
   }
 
+  /** Returns whether the node should get a merged scan at {@code time}. */
+  boolean acceptsMergedScan(ReadTime time) {
+    return toleratesSlowNode(time) ? !activity.silent : isAvailable();
+  }
+
+  /**
+   * A barrier reads no row, so the disk that has delayed a batch does not delay it. A request for
+   * each partition would take longer than a late answer, and no commit waits for that answer.
+   */
+  private static boolean toleratesSlowNode(ReadTime time) {
+    return time instanceof ReadTime.CloseBarrier
+        || (time instanceof ReadTime.OpenBarrier open && open.arbiter() != null);
+  }
+
   /** Returns the number of event loops that the node last reported, or 1. */
   int getLoopCount() {
     return loopCount;
@@ -136,7 +154,7 @@ final class ReadBatcher {
                     nodeId,
                     group.getInt(0),
                     request,
-                    computeTimeoutMillis(loop))
+                    Math.max(computeTimeoutMillis(loop), toleratesSlowNode(scan.time()) ? BARRIER_CALL_TIMEOUT_MILLIS : 0))
                 .handle(
                     answer ->
                         Promise.of(

@@ -274,14 +274,13 @@ public final class BarrierTimestamp {
                     : new BarrierArbiters(gateway).fetchTimestamp(arbiter))
         .then(
             timestamp -> {
-              if (timestamp.isEmpty()) {
-                abandonBarrier(id);
-                return Promise.of(EXPIRED);
-              }
-              return runRound(new ReadTime.CloseBarrier(id, timestamp.getAsLong()));
+              return timestamp.isEmpty() ? Promise.of(EXPIRED) : runRound(new ReadTime.CloseBarrier(id, timestamp.getAsLong()));
             })
         .handle(
             timestamp -> {
+              if (timestamp == EXPIRED) {
+                abandonBarrier(id);
+              }
               recordBarrier(gateway.loop().getMonotonicMillis() - startMillis, arbiter, timestamp);
               return Promise.of(timestamp);
             },
@@ -345,7 +344,7 @@ public final class BarrierTimestamp {
     var fastIds = new ArrayList<Integer>();
     for (int id : listPartitionIds()) {
       boolean isSlow =
-          !(time instanceof ReadTime.CloseBarrier) && !gateway.router().acceptsMergedScan(id);
+          !(time instanceof ReadTime.CloseBarrier) && !gateway.router().acceptsMergedScan(id, time);
       (isSlow ? slowIds : fastIds).add(id);
     }
     Promise<Long> round =
@@ -373,14 +372,25 @@ public final class BarrierTimestamp {
             });
   }
 
-  /** Yields the highest of {@code minTimestamp} and the timestamps of {@code partitionIds}. */
+  /**
+   * Yields the highest of {@code minTimestamp} and the timestamps of {@code partitionIds}. The first {@link #EXPIRED} ends the round.
+   */
   private Promise<Long> askEachPartition(
       List<Integer> partitionIds, ReadTime time, long minTimestamp) {
     PartitionRequest.Read<?> request = createRequest(time);
-    return Parallel.map(
+    var result = new Promise<Long>();
+    Parallel.map(
             partitionIds,
-            id -> sender.send(id, request).map(response -> readTimestamp(id, response)))
-        .map(timestamps -> timestamps.stream().reduce(minTimestamp, Math::max));
+            id -> result.isDone() ? result : sender.send(id, request).map(response -> {
+              long timestamp = readTimestamp(id, response);
+              if (timestamp == EXPIRED) {
+                result.complete(EXPIRED);
+              }
+              return timestamp;
+            }))
+        .map(timestamps -> timestamps.stream().reduce(minTimestamp, Math::max))
+        .forwardTo(result);
+    return result;
   }
 
   /**
