@@ -47,6 +47,13 @@ public final class CommitRequest {
   private static final int MIN_HUGE_ITEM_COUNT = 65_536;
 
   private static final int MIN_ENCODED_WRITE_COUNT = 512;
+
+  /** A link of 8 Mbit/s, which carries the prepares and the log entries. */
+  private static final int SLOW_LINK_BYTES_PER_MILLI = 500;
+
+  /** Bounds the time for which the locks of a silent gateway outlast those of a small commit. */
+  private static final int MAX_TRANSFER_MILLIS = 15_000;
+
   private static final Codec<Condition> CONDITION_CODEC = RecordCodec.create(Condition.class);
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
   private static final Codec<RowEvent> EVENT_CODEC = RecordCodec.create(RowEvent.class);
@@ -60,6 +67,7 @@ public final class CommitRequest {
   private Int2ObjectMap<List<RowEvent>> eventsByPartitionId = Int2ObjectMaps.emptyMap();
   private int writeCount;
   private long entryBytes;
+  private long rowBytes;
   private int sortedCount;
   private boolean addsData;
   private boolean outcomeAwaited;
@@ -82,6 +90,8 @@ public final class CommitRequest {
   public void addWrite(Write write) {
     if (write instanceof Write.PutEntry || write instanceof Write.RemoveEntry) {
       entryBytes += write.key().length;
+    } else if (write instanceof Write.PutRow put) {
+      rowBytes += put.payload().length;
     } else if (write instanceof Write.DeleteRow(byte[] key)) {
       if (deletingPartitionIds.isEmpty()) {
         deletingPartitionIds = new IntOpenHashSet(1);
@@ -139,6 +149,11 @@ public final class CommitRequest {
   /** Returns the size of the index entries that the transaction adds or removes. */
   public long getEntryBytes() {
     return entryBytes;
+  }
+
+  /** Returns the {@code transferMillis} of the prepares. */
+  int estimateTransferMillis() {
+    return (int) Math.min((rowBytes + entryBytes) / SLOW_LINK_BYTES_PER_MILLI, MAX_TRANSFER_MILLIS);
   }
 
   /** Returns at least the size of the rows, keys and events in the largest prepare. */

@@ -1,5 +1,6 @@
 package io.kindb.kvclient;
 
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.kvclient.CommitRequest.Participant;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
@@ -169,7 +170,8 @@ public final class Committer {
               request.hasCascadePermit(),
               request.countDeletingPartitions(participant.partitionId()),
               request.findDeleteIntent(participant.partitionId()),
-              request.listEvents(participant.partitionId()));
+              request.listEvents(participant.partitionId()),
+ runtime.getClusterVersion().isActive(ClusterFeature.COMMIT_TRANSFER_TIMES) ? request.estimateTransferMillis() : 0);
       Promise<Vote> vote = router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
           (response, failure) -> {

@@ -70,7 +70,8 @@ abstract class PartitionTestBase {
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
-        /* events= */ List.of());
+        /* events= */ List.of(),
+        /* transferMillis= */ 0);
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -145,7 +146,8 @@ abstract class PartitionTestBase {
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
-        /* events= */ List.of());
+        /* events= */ List.of(),
+        /* transferMillis= */ 0);
   }
 
   long prepare(Prepare request) {

@@ -92,6 +92,7 @@ class PreparedBudgetTest extends PartitionTestBase {
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
-        /* events= */ List.of());
+        /* events= */ List.of(),
+        /* transferMillis= */ 0);
   }
 }

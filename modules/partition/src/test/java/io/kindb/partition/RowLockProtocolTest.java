@@ -174,6 +174,7 @@ class RowLockProtocolTest extends PartitionTestBase {
         /* hasCascadePermit= */ false,
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
-        /* events= */ List.of());
+        /* events= */ List.of(),
+        /* transferMillis= */ 0);
   }
 }

@@ -147,6 +147,9 @@ public enum ClusterFeature {
   /** A node lists the leaders of its partitions for a gateway that it has redirected. */
   LEADER_QUERIES(6),
 
+  /** A prepare states how long a slow link needs for its transaction. */
+  COMMIT_TRANSFER_TIMES(6),
+
   /** One call carries requests to all partitions of a node, which paces the steps among them. */
   REQUEST_BATCHES(6),
 

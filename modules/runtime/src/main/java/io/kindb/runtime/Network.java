@@ -34,4 +34,10 @@ public interface Network {
   void setAvoidedNodeIds(IntSet nodeIds);
 
   boolean isNodeAvoided(int nodeId);
+
+  /**
+   * Returns whether bytes of a large frame have arrived from {@code nodeId} since the previous
+   * call. Its heartbeats may then be waiting behind such frames.
+   */
+  boolean pollBulkInput(int nodeId);
 }

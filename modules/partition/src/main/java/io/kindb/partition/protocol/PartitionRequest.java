@@ -290,6 +290,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    *     need no permit; 0 if this one deletes none
    * @param deleteIntent null unless the writes include those of a delete that can be undone
    * @param events this partition's part of them, for the change log
+   * @param transferMillis the time that a slow link needs for the rows of all participants. The
+   *     repetition of this request, and the recovery of a prepared attempt, wait that much longer
    */
   @Tag(6)
   record Prepare(
@@ -305,10 +307,16 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       @Since(4) boolean hasCascadePermit,
       @Since(4) int deletingPartitionCount,
       @Since(5) @Nullable DeleteIntent deleteIntent,
-      @Since(6) List<RowEvent> events)
+      @Since(6) List<RowEvent> events,
+      @Since(6) int transferMillis)
       implements PartitionRequest<PartitionResponse.Vote> {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;
+
+    @Override
+    public long getExtraWaitMillis() {
+      return transferMillis;
+    }
   }
 
   /**

@@ -253,7 +253,7 @@ public final class PeerMonitor {
       loopLinks.forEach(links -> links.postRemoval(nodeId));
       return;
     }
-    if (peer.countTick(timeoutTicks)) {
+    if (peer.countTick(timeoutTicks, network.pollBulkInput(nodeId))) {
       handleDisconnect(nodeId);
     }
     sendHeartbeat(nodeId, peer, /* isDeferrable= */ peer.getLiveBoot() != null);

@@ -87,9 +87,11 @@ final class PeerState {
   /**
    * Returns true if the peer has been silent for more than {@code timeoutTicks}. Counting ticks
    * rather than time keeps a pause of this process from looking like a failure of every peer.
+   *
+   * @param hasBulkInput whether its heartbeats may be waiting behind large frames that are arriving
    */
-  boolean countTick(int timeoutTicks) {
-    silentTicks = boot != null && boot.pollReceived() ? 0 : silentTicks + 1;
+  boolean countTick(int timeoutTicks, boolean hasBulkInput) {
+    silentTicks = boot != null && (boot.pollReceived() || hasBulkInput) ? 0 : silentTicks + 1;
     return silentTicks >= timeoutTicks;
   }
 

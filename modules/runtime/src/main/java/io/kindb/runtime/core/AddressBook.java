@@ -3,6 +3,7 @@ package io.kindb.runtime.core;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -26,6 +27,8 @@ public final class AddressBook implements Network {
 
   /** The source address of each peer's last admitted connection. */
   private final Map<Integer, NodeAddress> announcedAddressesByNodeId = new ConcurrentHashMap<>();
+
+  private final Set<Integer> bulkSenderIds = ConcurrentHashMap.newKeySet();
 
   private volatile Identity identity = new Identity(0, NO_NODE);
   private volatile IntSet avoidedNodeIds = new IntOpenHashSet();
@@ -90,6 +93,15 @@ public final class AddressBook implements Network {
   @Override
   public boolean isNodeAvoided(int nodeId) {
     return avoidedNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public boolean pollBulkInput(int nodeId) {
+    return bulkSenderIds.remove(nodeId);
+  }
+
+  void recordBulkInput(int nodeId) {
+    bulkSenderIds.add(nodeId);
   }
 
   PeerGraph getPeerGraph() {

@@ -24,6 +24,7 @@ public final class Connection implements ReplyPath {
 
   private static final int MAX_BYTES_BEFORE_LINK = 4 << 20;
   private static final int MAX_UNHANDLED_BYTES = 1 << 20;
+  private static final int MIN_BULK_FRAME_BYTES = 16 << 10;
 
   private final LoopMessenger messenger;
   private final AbstractEventLoop ownerLoop;
@@ -56,7 +57,15 @@ public final class Connection implements ReplyPath {
 
   /** Handles a frame from the peer. The array must not be modified afterwards. */
   public void handleFrame(byte[] receivedFrame) {
+    recordFrameProgress(receivedFrame.length);
     clockGate.addFrame(receivedFrame);
+  }
+
+  /** Records that some bytes of a frame of {@code frameLength} have arrived. */
+  public void recordFrameProgress(int frameLength) {
+    if (frameLength >= MIN_BULK_FRAME_BYTES) {
+      messenger.getContext().getNetwork().recordBulkInput(peerNodeId);
+    }
   }
 
   private void dispatchFrame(byte[] receivedFrame) {

@@ -53,6 +53,11 @@ final class FrameDecoder {
     return frame;
   }
 
+  /** Returns the length of the frame that has arrived in part, or 0. */
+  int getIncompleteLength() {
+    return content == null ? 0 : content.length;
+  }
+
   private boolean fillArray(byte[] target, ByteBuf input) {
     int byteCount = Math.min(target.length - filledBytes, input.readableBytes());
     input.readBytes(target, filledBytes, byteCount);

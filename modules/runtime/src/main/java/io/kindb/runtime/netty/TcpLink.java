@@ -82,6 +82,9 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
             decoder.decodeFrame(
                 input, connection == null ? MAX_HANDSHAKE_FRAME_BYTES : MAX_FRAME_BYTES);
         if (frame == null) {
+          if (connection != null) {
+            connection.recordFrameProgress(decoder.getIncompleteLength());
+          }
           return;
         } else if (connection == null) {
           handleHandshakeFrame(frame);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether and when each frame arrives. */
 public final class SimulatedNetwork {
   private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
+  private static final long PROGRESS_INTERVAL_NANOS = 100_000_000;
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -114,13 +115,15 @@ public final class SimulatedNetwork {
 
   /**
    * Runs {@code delivery} any number of times. Returns the arrival time that the connection's next
-   * frame must not precede, given {@code previousArrivalNanos} for this one.
+   * frame must not precede, given {@code previousArrivalNanos} for this one. Runs {@code progressListener}
+   * periodically while the bytes of a long frame arrive.
    */
   long transmitFrame(
       SimulatedNode source,
       SimulatedNode destination,
       byte[] frame,
       long previousArrivalNanos,
+      Runnable progressListener,
       Runnable reception) {
     frameCount++;
     simulation.recordTrace(Arrays.hashCode(frame));
@@ -148,6 +151,11 @@ public final class SimulatedNetwork {
     long arrivalNanos =
         Math.max(previousArrivalNanos, drawArrivalNanos() + distanceNanos + queueDelayNanos)
             + nanosPerByte * frame.length;
+    for (long remainingNanos = nanosPerByte * frame.length - PROGRESS_INTERVAL_NANOS;
+        remainingNanos > 0;
+        remainingNanos -= PROGRESS_INTERVAL_NANOS) {
+      simulation.scheduleAt(arrivalNanos - remainingNanos, progressListener);
+    }
     if (drawOutcome(conditions.duplicateProbability())) {
       simulation.scheduleAt(
           arrivalNanos + drawDelayNanos(conditions.maxDuplicateDelayMicros()), delivery);

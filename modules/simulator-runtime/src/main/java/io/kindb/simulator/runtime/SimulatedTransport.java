@@ -91,7 +91,7 @@ public final class SimulatedTransport implements Transport {
       byte[] copy = Arrays.copyOf(frame, length);
       lastArrivalNanos =
           network.transmitFrame(
-              process.getNode(), remoteNode, copy, lastArrivalNanos, () -> deliverFrame(copy));
+              process.getNode(), remoteNode, copy, lastArrivalNanos, () -> reportProgress(length), () -> deliverFrame(copy));
     }
 
     @Override
@@ -109,6 +109,13 @@ public final class SimulatedTransport implements Transport {
         if (remoteEnd != null) {
           network.transmitReset(process.getNode(), remoteNode, remoteEnd::receiveReset);
         }
+      }
+    }
+
+    private void reportProgress(int frameLength) {
+      if (remoteEnd != null && !remoteEnd.closed) {
+        Connection recipient = requireNonNull(remoteEnd.connection);
+        remoteEnd.loop.deliverInput(() -> recipient.recordFrameProgress(frameLength));
       }
     }
 

@@ -47,6 +47,9 @@ final class Attempt {
   /** When a waiting attempt votes no, or a prepared one starts recovery. */
   long deadlineMillis;
 
+  /** That of the request, or 0 if the attempt is inherited. */
+  int transferMillis;
+
   Attempt(
       TransactionId id,
       LockOwner owner,

@@ -152,6 +152,7 @@ public final class Participant {
             request.participantIds(),
             gatewayNodeId);
     attempt.rowLockOwner = holder == null ? null : request.age();
+    attempt.transferMillis = request.transferMillis();
     attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
     Promise<Unit> collected = locks.collectLocks(leadership.context.loop(), holder);
     if (collected.isDone()) {
@@ -526,6 +527,7 @@ public final class Participant {
     int participantCount = ParticipantLists.getParticipantCount(attempt.participantIds);
     long delayMillis =
         RECOVERY_DELAY_MILLIS
+            + attempt.transferMillis
             + RECOVERY_DELAY_MILLIS_PER_PARTICIPANT * participantCount
             + (long) attempt.pending.getMutation().writes().size()
                 * participantCount
