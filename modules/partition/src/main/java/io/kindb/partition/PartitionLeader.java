@@ -203,6 +203,11 @@ final class PartitionLeader {
     return leadership.rowLocks;
   }
 
+  /** Returns false to postpone a transfer of the leadership. */
+  boolean admitTransfer() {
+    return !reads.retainsRemovedRange() || leadership.transferDelay.recordAttempt();
+  }
+
   /**
    * Returns the log entry that passes the row locks and before-images to the next leader, or null
    * if it needs none.

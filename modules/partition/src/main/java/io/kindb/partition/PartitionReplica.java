@@ -210,6 +210,11 @@ final class PartitionReplica implements StateMachine {
   }
 
   @Override
+  public boolean admitTransfer() {
+    return leader == null || leader.admitTransfer();
+  }
+
+  @Override
   public byte @Nullable [] createHandoverCommand() {
     return leader == null ? null : leader.createHandoverCommand();
   }

@@ -13,7 +13,6 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -180,19 +179,38 @@ class RetainedStateTest extends PartitionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a handover has the removed range, but no retained state")
-  void retainedStateFollowsALeadershipTransfer() {
+  void transferAwaitsThePinOfARetainedRange() {
     long timestamp = closeBarrier(openBarrier());
+    assertThat(partition.admitTransfer()).isTrue();
     commit(deleteRow(getParentKey(1)));
+    assertThat(partition.admitTransfer()).isFalse();
+    partition.runFor(1);
+    assertThat(partition.admitTransfer()).isFalse();
+
+    pinTimestamp(timestamp);
+    partition.runFor(3);
+    assertThat(partition.admitTransfer()).isTrue();
     partition.beginTransfer();
     partition.finishTransfer();
     partition.applyLog();
 
-    pinTimestamp(timestamp);
-
     List<byte[]> keys = List.of(createChild(CHILD_COUNT - 1, 1).key());
     assertThat(partition.call(new PartitionRequest.GetRows(TAG, PINNED, keys)))
         .isInstanceOf(PartitionResponse.Rows.class);
+  }
+
+  @Test
+  void subtreeStaysWhileATransferIsPostponed() {
+    closeBarrier(openBarrier());
+    commit(deleteRow(getParentKey(1)));
+    assertThat(partition.admitTransfer()).isFalse();
+    byte[] childKey = createChild(CHILD_COUNT - 1, 2).key();
+
+    commit(deleteRow(getParentKey(2)));
+
+    assertThat(readValue(childKey, ReadTime.LATEST)).isNotNull();
+    partition.runFor(3);
+    assertThat(readValue(childKey, ReadTime.LATEST)).isNull();
   }
 
   @Test

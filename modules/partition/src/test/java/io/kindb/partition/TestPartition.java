@@ -201,6 +201,10 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
     replaceLeader();
   }
 
+  boolean admitTransfer() {
+    return machine.admitTransfer();
+  }
+
   /** Begins a planned transfer. Returns the handover command, which is appended, or null. */
   byte[] beginTransfer() {
     byte[] command = machine.createHandoverCommand();

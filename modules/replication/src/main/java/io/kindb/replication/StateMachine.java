@@ -30,6 +30,13 @@ public interface StateMachine {
   void onLeadershipGained();
 
   /**
+   * Precedes each leadership transfer. Returns false to postpone it, which must end within seconds.
+   */
+  default boolean admitTransfer() {
+    return true;
+  }
+
+  /**
    * Returns a command that passes this leader's volatile state to its successor, or null. It is
    * called when a leadership transfer begins, and {@link #onLeadershipLost} follows in the same
    * task.

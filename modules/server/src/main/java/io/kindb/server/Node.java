@@ -62,7 +62,7 @@ public final class Node implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
-  private static final long HAND_OVER_TIMEOUT_MILLIS = 2_000;
+  private static final long HAND_OVER_TIMEOUT_MILLIS = 4_000;
 
   /** Covers a heartbeat and the peers' next tick, and lets gateways follow their redirects. */
   private static final long STOP_NOTICE_MILLIS = 300;

@@ -74,6 +74,7 @@ public final class Leadership {
 
   public final PendingWrites pendingWrites = new PendingWrites();
   public final VersionHistory history;
+  public final TransferDelay transferDelay;
 
   /** The ranges that a cascade is about to delete. Equal arrays are distinct items. */
   public final List<byte[]> closedPrefixes = new ArrayList<>(0);
@@ -113,6 +114,7 @@ public final class Leadership {
     loop = new GuardedLoop(context.loop(), this::handleFailure);
     this.context = context.withLoop(loop);
     this.replica = replica;
+    transferDelay = new TransferDelay(loop);
     this.state = state;
     fence = state.getFence();
     isDeleteLogEnabled = state.getDeleteLog().getStartTimestamp() != DeleteLog.DISABLED;

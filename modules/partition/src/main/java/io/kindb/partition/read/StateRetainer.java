@@ -118,6 +118,11 @@ public final class StateRetainer implements VersionHistory.DiscardListener {
                 && !pins.tryAddBytes(state.addLateChange(timestamp, writes, ranges)));
   }
 
+  /** Returns whether a recent snapshot may precede the removal of a range. */
+  public boolean retainsRemovedRange() {
+    return !states.isEmpty() && states.getFirst().startTimestamp < history.getNewestBulkRemovalTimestamp();
+  }
+
   public boolean coversTimestamp(long timestamp) {
     return findState(timestamp) != null;
   }

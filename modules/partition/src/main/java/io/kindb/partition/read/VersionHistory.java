@@ -88,6 +88,10 @@ public final class VersionHistory implements ChangeSource {
     return newestTimestamp;
   }
 
+  long getNewestBulkRemovalTimestamp() {
+    return newestBulkRemovalTimestamp;
+  }
+
   long getNewestSnapshotTimestamp() {
     return newestSnapshotTimestamp;
   }

@@ -188,6 +188,10 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     return raft;
   }
 
+  boolean admitTransfer() {
+    return servingLeader == null || stateMachine.admitTransfer();
+  }
+
   byte @Nullable [] createHandoverCommand() {
     return servingLeader == null ? null : stateMachine.createHandoverCommand();
   }

@@ -123,6 +123,11 @@ final class ReplicaEffects implements RaftContext {
   }
 
   @Override
+  public boolean admitTransfer() {
+    return replica.admitTransfer();
+  }
+
+  @Override
   public byte @Nullable [] createHandoverCommand() {
     return replica.createHandoverCommand();
   }

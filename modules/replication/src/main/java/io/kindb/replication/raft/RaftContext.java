@@ -55,6 +55,9 @@ public interface RaftContext {
 
   void sendSnapshot(CatchUp catchUp);
 
+  /** Returns false if a transfer of the leadership must be attempted again later. */
+  boolean admitTransfer();
+
   /** Returns the last command that a leader appends before it transfers leadership, or null. */
   byte @Nullable [] createHandoverCommand();
 

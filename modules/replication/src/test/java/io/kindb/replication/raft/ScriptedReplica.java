@@ -205,6 +205,11 @@ final class ScriptedReplica implements RaftContext {
   }
 
   @Override
+  public boolean admitTransfer() {
+    return true;
+  }
+
+  @Override
   public byte[] createHandoverCommand() {
     return null;
   }

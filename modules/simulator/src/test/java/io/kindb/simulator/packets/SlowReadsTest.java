@@ -69,6 +69,23 @@ class SlowReadsTest {
         .allMatch(node -> node.leaderCount() == LEADERS_PER_NODE && node.problems().isEmpty());
   }
 
+  /** The other survivor of each group has a slow loop, which costs a request far less. */
+  @Test
+  void coldSurvivorPassesItsExcessToNodesWithSlowLoops() {
+    List<Integer> slowIndexes = List.of(2, 5);
+    slowIndexes.forEach(index -> cluster.getMachine(index).setMaxCpuWaitMicros(60_000));
+    traffic.run(1, 3_000);
+    assertThat(fetchNodeStatuses()).filteredOn(node -> node.leaderCount() == 0).hasSize(2);
+    slowIndexes.forEach(index -> cluster.getMachine(index).setMaxCpuWaitMicros(0));
+
+    cluster.killNode(0);
+    cluster.killNode(3);
+    cluster.getMachine(COLD_NODE_INDEX).setDiskReadCostMicros(READ_COST_MICROS);
+
+    assertThat(traffic.run(1, 4_000).computeMixPercentile(99)).isLessThan(MAX_ZONE_LOSS_MILLIS);
+    assertThat(traffic.run(1, 2_000).computeMixPercentile(99)).isLessThan(300);
+  }
+
   @Test
   void slowReadsAreReportedWhileHalfOfThePeersAreDegraded() {
     cluster.getNode(0).setPhase(NodePhase.WARMING_UP);

@@ -2,6 +2,7 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.replication.NodePhase;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.TwoClientTestBase;
@@ -59,6 +60,29 @@ class YoungSnapshotTest extends TwoClientTestBase {
     simulation.runFor(5_000);
     assertThat(otherClient.query(SUM_SQL)).isEqualTo(expectedRows);
     assertThat(cursorClient.query("FETCH ALL ids")).hasSize(rowCount);
+  }
+
+  /** Each delete removes a key range, while one node after another passes on its leaderships. */
+  @Test
+  void transactionsOutlastRangeRemovalsAndTransfers() {
+    createItems("workspace_id, id");
+    client.query("INSERT INTO workspaces SELECT generate_series(2, 12)");
+    for (int id = 1; id <= 12; id++) {
+      client.query("INSERT INTO items SELECT %d, generate_series(1, 1100), 'x'".formatted(id));
+    }
+    simulation.runFor(5_000);
+
+    for (int id = 1; id <= 12; id++) {
+      otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM workspaces");
+      client.query("DELETE FROM workspaces WHERE id = " + id);
+      for (int index = 0; index < cluster.getNodeCount(); index++) {
+        cluster.getNode(index).setPhase(index == id % 3 ? NodePhase.RUNNING : NodePhase.WARMING_UP);
+      }
+      simulation.runFor(id % 2 == 0 ? 700 : 6_000);
+
+      assertThat(countRows("items")).isEqualTo(1_100L * (13 - id));
+      otherClient.query("COMMIT");
+    }
   }
 
   @Test

@@ -2,17 +2,36 @@ package io.kindb.simulator.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kindb.partition.protocol.PartitionRequest;
+import java.util.ArrayList;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Commits of 4 MB over links of 8 Mbit/s. */
 class SlowLinkCommitTest extends TwoClientTestBase {
   @Test
-  @ExpectedFailure("large messages delay heartbeats and votes, and the commit gets 40001")
   void largeCommitSucceeds() {
     assertThat(insertOverSlowLinks(400).error()).isNull();
+  }
+
+  /** A link that went down, or an early recovery, would end the first attempt. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 400})
+  void largeCommitIsSentOnce(int rowCount) {
+    var prepares = new ArrayList<Integer>();
+    simulation.setCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof PartitionRequest.Envelope envelope && envelope.request() instanceof PartitionRequest.Prepare) {
+            prepares.add(envelope.partitionId());
+          }
+        });
+
+    assertThat(insertOverSlowLinks(rowCount).error()).isNull();
+
+    assertThat(prepares).isNotEmpty().doesNotHaveDuplicates();
   }
 
   /** A lagging follower installs a snapshot that contains the prepared transaction. */

@@ -126,19 +126,22 @@ public final class SubtreeRemover {
                 return Promise.done();
               }
               if (!leadership.needsDeletePages()) {
-                return proposeRemoval(prefixes, root.cascadeId(), List.of());
+                return removeAfterTransferDelay(prefixes, root, List::of);
               }
               var copier = new SubtreeCopier(leadership, root.cascadeId());
               return copier
                   .copyRows(rowPrefixes)
                   .then(
-                      _ ->
-                          needsSteps(root)
-                              ? Promise.done()
-                              : proposeRemoval(
-                                  prefixes, root.cascadeId(), List.of(copier.createCommitPage())));
+                      _ -> removeAfterTransferDelay(prefixes, root, () -> List.of(copier.createCommitPage())));
             })
         .andFinally(() -> leadership.closedPrefixes.removeAll(prefixes));
+  }
+
+  /** The successor of a leadership that ends meanwhile starts the removal again. */
+  private Promise<Unit> removeAfterTransferDelay(
+      List<byte[]> prefixes, Tombstone root, Supplier<List<DeleteLog.EncodedPage>> deletePages) {
+    return leadership.transferDelay.awaitEnd().then(
+        _ -> !leadership.isActive() || needsSteps(root) ? Promise.done() : proposeRemoval(prefixes, root.cascadeId(), deletePages.get()));
   }
 
   /**

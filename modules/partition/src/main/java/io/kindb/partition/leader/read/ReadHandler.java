@@ -54,6 +54,11 @@ public final class ReadHandler {
     pinHandler.recordEffect(effect);
   }
 
+  /** Returns whether a recent snapshot may need rows that a successor would lack. */
+  public boolean retainsRemovedRange() {
+    return pinHandler.retainer.retainsRemovedRange();
+  }
+
   public void handleTick() {
     leadership.history.handleTick();
     pinHandler.retainer.handleTick();
