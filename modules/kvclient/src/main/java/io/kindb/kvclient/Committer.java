@@ -1,6 +1,5 @@
 package io.kindb.kvclient;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.kvclient.CommitRequest.Participant;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
@@ -13,6 +12,7 @@ import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Parallel;
@@ -171,7 +171,9 @@ public final class Committer {
               request.countDeletingPartitions(participant.partitionId()),
               request.findDeleteIntent(participant.partitionId()),
               request.listEvents(participant.partitionId()),
- runtime.getClusterVersion().isActive(ClusterFeature.COMMIT_TRANSFER_TIMES) ? request.estimateTransferMillis() : 0);
+              runtime.getClusterVersion().isActive(ClusterFeature.COMMIT_TRANSFER_TIMES)
+                  ? request.estimateTransferMillis()
+                  : 0);
       Promise<Vote> vote = router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
           (response, failure) -> {

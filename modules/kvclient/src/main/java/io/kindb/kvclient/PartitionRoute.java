@@ -199,7 +199,9 @@ final class PartitionRoute {
       PartitionRequest<?> request, long deadlineMillis, WorkClass workClass) {
     var delivery =
         new Delivery(
-            new PartitionRequest.Envelope(partitionId, request, workClass), loop.getMonotonicMillis(), deadlineMillis);
+            new PartitionRequest.Envelope(partitionId, request, workClass),
+            loop.getMonotonicMillis(),
+            deadlineMillis);
     boolean isLeaderUnknown = leaderMissing || getLeaderNodeId() == Network.NO_NODE;
     deliveries.addElement(delivery);
     nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);

@@ -1,6 +1,5 @@
 package io.kindb.kvclient;
 
-import io.kindb.partition.protocol.ReadTime;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.SqlException;
@@ -10,6 +9,7 @@ import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
@@ -510,7 +510,13 @@ public final class PartitionRouter {
     if (route == null) {
       route =
           new PartitionRoute(
-              loop, cluster, partitionId, this::getActivity, pingLimiter, slowRequestLog, redirectListener);
+              loop,
+              cluster,
+              partitionId,
+              this::getActivity,
+              pingLimiter,
+              slowRequestLog,
+              redirectListener);
       routes[partitionId] = route;
     }
     return route;

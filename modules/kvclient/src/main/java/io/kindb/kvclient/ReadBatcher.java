@@ -2,7 +2,6 @@ package io.kindb.kvclient;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.partition.protocol.ReadTime;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.partition.FollowedTerms;
@@ -10,6 +9,7 @@ import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -154,7 +154,9 @@ final class ReadBatcher {
                     nodeId,
                     group.getInt(0),
                     request,
-                    Math.max(computeTimeoutMillis(loop), toleratesSlowNode(scan.time()) ? BARRIER_CALL_TIMEOUT_MILLIS : 0))
+                    Math.max(
+                        computeTimeoutMillis(loop),
+                        toleratesSlowNode(scan.time()) ? BARRIER_CALL_TIMEOUT_MILLIS : 0))
                 .handle(
                     answer ->
                         Promise.of(

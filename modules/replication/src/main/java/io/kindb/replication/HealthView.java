@@ -65,9 +65,14 @@ public record HealthView(
       return List.of();
     }
     LeaderRank localRank = computeRank(localNodeId, configuration);
-    LeaderRank readerRank = computeRank(localNodeId, local.withoutSlowLoopOrLatency(), configuration);
+    LeaderRank readerRank =
+        computeRank(localNodeId, local.withoutSlowLoopOrLatency(), configuration);
     return listBestSuccessors(configuration).stream()
-        .filter(nodeId -> computeRank(nodeId, configuration).compareTo(getHealth(nodeId).hasSlowReads() ? readerRank : localRank) > 0)
+        .filter(
+            nodeId ->
+                computeRank(nodeId, configuration)
+                        .compareTo(getHealth(nodeId).hasSlowReads() ? readerRank : localRank)
+                    > 0)
         .toList();
   }
 
@@ -86,8 +91,8 @@ public record HealthView(
 
   /**
    * Returns the voters that read much sooner than this node, and would not pass the group back. So
-   * this node is ranked as they see it, without the links that have just failed. A voter with a slow
-   * loop or a high latency counts only if no other does.
+   * this node is ranked as they see it, without the links that have just failed. A voter with a
+   * slow loop or a high latency counts only if no other does.
    */
   public List<Integer> listFasterReaders(Configuration configuration, Predicate<Integer> isLinkUp) {
     NodeHealth reported =
@@ -96,7 +101,11 @@ public record HealthView(
     List<Integer> readerIds =
         configuration.voters().stream()
             .filter(reported.linkedNodeIds()::contains)
-            .filter(nodeId -> computeRank(nodeId, getHealth(nodeId).withoutSlowLoopOrLatency(), configuration).compareTo(localRank) >= 0)
+            .filter(
+                nodeId ->
+                    computeRank(nodeId, getHealth(nodeId).withoutSlowLoopOrLatency(), configuration)
+                            .compareTo(localRank)
+                        >= 0)
             .filter(
                 nodeId ->
                     local.readDelayMicros()
@@ -238,7 +247,8 @@ public record HealthView(
 
   /** Returns the rank that {@code nodeId} would have with {@code health}. */
   private LeaderRank computeRank(int nodeId, NodeHealth health, Configuration configuration) {
-    return LeaderRank.computeRank(nodeId, configuration, id -> id == nodeId ? health : getHealth(id));
+    return LeaderRank.computeRank(
+        nodeId, configuration, id -> id == nodeId ? health : getHealth(id));
   }
 
   private NodeHealth getHealth(int nodeId) {

@@ -1,7 +1,7 @@
 package io.kindb.transaction;
 
-import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.SqlException;
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.runtime.ConnectionAccount;

@@ -274,7 +274,9 @@ public final class BarrierTimestamp {
                     : new BarrierArbiters(gateway).fetchTimestamp(arbiter))
         .then(
             timestamp -> {
-              return timestamp.isEmpty() ? Promise.of(EXPIRED) : runRound(new ReadTime.CloseBarrier(id, timestamp.getAsLong()));
+              return timestamp.isEmpty()
+                  ? Promise.of(EXPIRED)
+                  : runRound(new ReadTime.CloseBarrier(id, timestamp.getAsLong()));
             })
         .handle(
             timestamp -> {
@@ -373,7 +375,8 @@ public final class BarrierTimestamp {
   }
 
   /**
-   * Yields the highest of {@code minTimestamp} and the timestamps of {@code partitionIds}. The first {@link #EXPIRED} ends the round.
+   * Yields the highest of {@code minTimestamp} and the timestamps of {@code partitionIds}. The
+   * first {@link #EXPIRED} ends the round.
    */
   private Promise<Long> askEachPartition(
       List<Integer> partitionIds, ReadTime time, long minTimestamp) {
@@ -381,13 +384,19 @@ public final class BarrierTimestamp {
     var result = new Promise<Long>();
     Parallel.map(
             partitionIds,
-            id -> result.isDone() ? result : sender.send(id, request).map(response -> {
-              long timestamp = readTimestamp(id, response);
-              if (timestamp == EXPIRED) {
-                result.complete(EXPIRED);
-              }
-              return timestamp;
-            }))
+            id ->
+                result.isDone()
+                    ? result
+                    : sender
+                        .send(id, request)
+                        .map(
+                            response -> {
+                              long timestamp = readTimestamp(id, response);
+                              if (timestamp == EXPIRED) {
+                                result.complete(EXPIRED);
+                              }
+                              return timestamp;
+                            }))
         .map(timestamps -> timestamps.stream().reduce(minTimestamp, Math::max))
         .forwardTo(result);
     return result;

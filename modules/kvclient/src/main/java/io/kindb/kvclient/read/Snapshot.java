@@ -3,9 +3,9 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;

@@ -1,7 +1,5 @@
 package io.kindb.kvclient.read;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
@@ -15,6 +13,8 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +130,10 @@ final class SnapshotPin {
       acquisition =
           Parallel.forEachPartition(
               nodeIds.length - 1,
-              id -> lazyAcquisitions.containsKey(id.intValue()) ? lazyAcquisitions.get(id.intValue()) : pinPartition(id));
+              id ->
+                  lazyAcquisitions.containsKey(id.intValue())
+                      ? lazyAcquisitions.get(id.intValue())
+                      : pinPartition(id));
     }
     return acquisition;
   }

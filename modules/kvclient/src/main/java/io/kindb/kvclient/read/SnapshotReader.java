@@ -2,11 +2,11 @@ package io.kindb.kvclient.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.partition.protocol.BarrierRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -67,7 +67,8 @@ final class SnapshotReader {
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =
-        snapshot.measureWait(Phase.GLOBAL_BARRIER, chooseGlobalTimestamp(pinsTombstones))
+        snapshot
+            .measureWait(Phase.GLOBAL_BARRIER, chooseGlobalTimestamp(pinsTombstones))
             .then(
                 timestamp -> {
                   snapshot.useGlobalTimestamp(
@@ -148,7 +149,10 @@ final class SnapshotReader {
         .then(
             response -> {
               boolean needsPin = response instanceof PartitionResponse.SnapshotUnavailable;
-              return (needsPin ? target.measureWait(Phase.PIN, sender.interruptOnCancel(pin.acquirePartition(partitionId))) : Promise.done())
+              return (needsPin
+                      ? target.measureWait(
+                          Phase.PIN, sender.interruptOnCancel(pin.acquirePartition(partitionId)))
+                      : Promise.done())
                   .then(
                       _ ->
                           needsPin && pin.getNodeId(partitionId) != Network.NO_NODE
@@ -171,8 +175,11 @@ final class SnapshotReader {
                 : List.of(),
             1 << (target.getRestartCount() - 1));
     Promise<Unit> barrier =
-        target.measureWait(Phase.PARTIAL_BARRIER, new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
-            .choosePartialTimestamp(readIds, entries, target.isFirstBarrier()))
+        target
+            .measureWait(
+                Phase.PARTIAL_BARRIER,
+                new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
+                    .choosePartialTimestamp(readIds, entries, target.isFirstBarrier()))
             .map(
                 timestamp -> {
                   if (timestamp.isEmpty()) {
@@ -197,7 +204,8 @@ final class SnapshotReader {
         || retry.getReason() != Reason.STALE_CATALOG) {
       return Promise.failed(failure);
     }
-    return requireNonNull(snapshot).measureWait(Phase.PIN, pin.acquirePartition(partitionId))
+    return requireNonNull(snapshot)
+        .measureWait(Phase.PIN, pin.acquirePartition(partitionId))
         .then(
             _ ->
                 pin.getNodeId(partitionId) == Network.NO_NODE || sender.isRestarted()

@@ -39,6 +39,8 @@ public final class TransferDelay {
   public Promise<Unit> awaitEnd() {
     long remainingMillis =
         Math.max(abandonmentMillis, loop.getMonotonicMillis()) - loop.getMonotonicMillis();
-    return remainingMillis == 0 ? Promise.done() : loop.sleep(remainingMillis).then(_ -> awaitEnd());
+    return remainingMillis == 0
+        ? Promise.done()
+        : loop.sleep(remainingMillis).then(_ -> awaitEnd());
   }
 }

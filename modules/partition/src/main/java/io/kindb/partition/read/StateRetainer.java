@@ -120,7 +120,8 @@ public final class StateRetainer implements VersionHistory.DiscardListener {
 
   /** Returns whether a recent snapshot may precede the removal of a range. */
   public boolean retainsRemovedRange() {
-    return !states.isEmpty() && states.getFirst().startTimestamp < history.getNewestBulkRemovalTimestamp();
+    return !states.isEmpty()
+        && states.getFirst().startTimestamp < history.getNewestBulkRemovalTimestamp();
   }
 
   public boolean coversTimestamp(long timestamp) {

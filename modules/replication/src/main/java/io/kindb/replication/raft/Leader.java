@@ -121,7 +121,11 @@ public final class Leader {
   /** Starts a transfer if {@code nodeId} is a voter that has caught up. Returns whether it did. */
   public boolean transferLeadership(int nodeId) {
     MemberProgress peer = members.findPeer(nodeId);
-    if (!isServing() || peer == null || !peer.isVoter || !peer.isCaughtUp(MAX_TRANSFER_LAG) || !state.context.admitTransfer()) {
+    if (!isServing()
+        || peer == null
+        || !peer.isVoter
+        || !peer.isCaughtUp(MAX_TRANSFER_LAG)
+        || !state.context.admitTransfer()) {
       return false;
     }
     byte[] handoverCommand = state.context.createHandoverCommand();

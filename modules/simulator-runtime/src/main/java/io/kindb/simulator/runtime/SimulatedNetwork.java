@@ -115,8 +115,8 @@ public final class SimulatedNetwork {
 
   /**
    * Runs {@code delivery} any number of times. Returns the arrival time that the connection's next
-   * frame must not precede, given {@code previousArrivalNanos} for this one. Runs {@code progressListener}
-   * periodically while the bytes of a long frame arrive.
+   * frame must not precede, given {@code previousArrivalNanos} for this one. Runs {@code
+   * progressListener} periodically while the bytes of a long frame arrive.
    */
   long transmitFrame(
       SimulatedNode source,

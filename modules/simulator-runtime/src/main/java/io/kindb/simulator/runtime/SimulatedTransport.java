@@ -91,7 +91,12 @@ public final class SimulatedTransport implements Transport {
       byte[] copy = Arrays.copyOf(frame, length);
       lastArrivalNanos =
           network.transmitFrame(
-              process.getNode(), remoteNode, copy, lastArrivalNanos, () -> reportProgress(length), () -> deliverFrame(copy));
+              process.getNode(),
+              remoteNode,
+              copy,
+              lastArrivalNanos,
+              () -> reportProgress(length),
+              () -> deliverFrame(copy));
     }
 
     @Override

@@ -52,7 +52,8 @@ class LazyPinTest extends TwoClientTestBase {
 
   @Test
   void queryOfManyRowsPinsAllPartitions() {
-    String sql = "SELECT count(*) FROM generate_series(1, 399) n JOIN links a ON a.id = n JOIN links b ON b.id = a.next_id";
+    String sql =
+        "SELECT count(*) FROM generate_series(1, 399) n JOIN links a ON a.id = n JOIN links b ON b.id = a.next_id";
 
     assertThat(runBesideSchemaChanges(sql, 600).rows()).hasToString("[[399]]");
 
@@ -83,9 +84,12 @@ class LazyPinTest extends TwoClientTestBase {
 
   private static boolean readsRows(Object request) {
     return switch (request) {
-      case ReadBatch batch -> !batch.rowReads().isEmpty() || batch.items().stream().anyMatch(item -> readsRows(item.request()));
+      case ReadBatch batch ->
+          !batch.rowReads().isEmpty()
+              || batch.items().stream().anyMatch(item -> readsRows(item.request()));
       case PartitionRequest.Envelope envelope -> readsRows(envelope.request());
-      case PartitionRequest.GetRows get -> !get.keys().isEmpty() && !(get.time() instanceof ReadTime.Pinned);
+      case PartitionRequest.GetRows get ->
+          !get.keys().isEmpty() && !(get.time() instanceof ReadTime.Pinned);
       default -> false;
     };
   }

@@ -2,13 +2,13 @@ package io.kindb.simulator.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.kindb.partition.protocol.PartitionRequest;
-import java.util.ArrayList;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits of 4 MB over links of 8 Mbit/s. */
 class SlowLinkCommitTest extends TwoClientTestBase {
@@ -24,7 +24,8 @@ class SlowLinkCommitTest extends TwoClientTestBase {
     var prepares = new ArrayList<Integer>();
     simulation.setCallObserver(
         (_, _, request, _) -> {
-          if (request instanceof PartitionRequest.Envelope envelope && envelope.request() instanceof PartitionRequest.Prepare) {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.Prepare) {
             prepares.add(envelope.partitionId());
           }
         });

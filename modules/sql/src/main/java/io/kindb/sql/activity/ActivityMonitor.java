@@ -1,7 +1,7 @@
 package io.kindb.sql.activity;
 
-import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.runtime.EventLoop;
 import io.kindb.sql.parser.LiteralMasker;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
@@ -95,7 +95,8 @@ public final class ActivityMonitor {
     statistics.addErrors(sqlState.getCode(), 1);
   }
 
-  void logSlowStatement(int processId, String query, long durationMicros, SqlState outcome, StatementWaits waits) {
+  void logSlowStatement(
+      int processId, String query, long durationMicros, SqlState outcome, StatementWaits waits) {
     if (recentSlowCount++ == 0) {
       loop.schedule(1000, this::endLogPeriod);
     }

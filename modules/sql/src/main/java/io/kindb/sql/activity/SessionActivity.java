@@ -1,9 +1,9 @@
 package io.kindb.sql.activity;
 
-import io.kindb.kvclient.StatementWaits;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.StatementWaits;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.parser.LiteralMasker;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.kindb.transaction.database;
 
-import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.kvclient.advisory.AdvisoryKey;
 import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.kvclient.sequence.SequenceGenerator;

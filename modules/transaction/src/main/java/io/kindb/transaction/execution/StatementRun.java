@@ -2,7 +2,6 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -10,6 +9,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;

@@ -2,7 +2,6 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -16,6 +15,7 @@ import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
@@ -374,7 +374,11 @@ final class WriteAttempt {
 
     return cascadeRoots.isEmpty()
         ? Promise.done()
-        : settings.waits().measureWait(Phase.CASCADE, new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots));
+        : settings
+            .waits()
+            .measureWait(
+                Phase.CASCADE,
+                new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots));
   }
 
   /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */

@@ -132,7 +132,9 @@ public final class SubtreeRemover {
               return copier
                   .copyRows(rowPrefixes)
                   .then(
-                      _ -> removeAfterTransferDelay(prefixes, root, () -> List.of(copier.createCommitPage())));
+                      _ ->
+                          removeAfterTransferDelay(
+                              prefixes, root, () -> List.of(copier.createCommitPage())));
             })
         .andFinally(() -> leadership.closedPrefixes.removeAll(prefixes));
   }
@@ -140,8 +142,14 @@ public final class SubtreeRemover {
   /** The successor of a leadership that ends meanwhile starts the removal again. */
   private Promise<Unit> removeAfterTransferDelay(
       List<byte[]> prefixes, Tombstone root, Supplier<List<DeleteLog.EncodedPage>> deletePages) {
-    return leadership.transferDelay.awaitEnd().then(
-        _ -> !leadership.isActive() || needsSteps(root) ? Promise.done() : proposeRemoval(prefixes, root.cascadeId(), deletePages.get()));
+    return leadership
+        .transferDelay
+        .awaitEnd()
+        .then(
+            _ ->
+                !leadership.isActive() || needsSteps(root)
+                    ? Promise.done()
+                    : proposeRemoval(prefixes, root.cascadeId(), deletePages.get()));
   }
 
   /**
