@@ -1,6 +1,7 @@
 """Reads the files of `kindb bench mix --timeline`."""
 
 import csv
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
@@ -19,6 +20,13 @@ def read_histograms(paths: Iterable[str | Path]) -> Timeline:
             for row in csv.DictReader(file):
                 histograms[int(row["unix_second"])][row["type"]][float(row["upper_bound_ms"])] += int(row["count"])
     return histograms
+
+
+def read_phases(directory: Path) -> list[tuple[str, range]]:
+    """Returns the name and the Unix seconds of each phase of scripts/measure-cluster."""
+    lines = max((path.read_text().splitlines() for path in directory.glob("*/phases.txt")), key=len)
+    return [(name, range(int(start), int(end)))
+            for (start, name), (end, _) in itertools.pairwise(line.split(" ", 1) for line in lines)]
 
 
 def add_histograms(histograms: Timeline, seconds: Iterable[int]) -> dict[str, Histogram]:

@@ -37,6 +37,10 @@ final class HealthMonitor {
   /** A shorter episode costs less than moving all leaderships away and back. */
   private static final long HIGH_LATENCY_CONFIRMATION_MILLIS = 2_500;
 
+  private static final int DELAY_LOG_INTERVAL_TICKS = 10;
+  private static final long MIN_LOGGED_READ_DELAY_MICROS = 100_000;
+  private static final long MIN_LOGGED_LOOP_DELAY_MICROS = 20_000;
+
   private final NodeRuntime runtime;
   private final int localNodeId;
   private final WriteAheadLog wal;
@@ -164,10 +168,25 @@ final class HealthMonitor {
         detectSlowness(
             new HealthView(localNodeId, measured, healthByNodeId, missingNodeIds, replicaProblems),
             arePeersComparable ? loopDelay : LoopDelay.NONE);
+    if (tick % DELAY_LOG_INTERVAL_TICKS == 0) {
+      logLongDelays(local);
+    }
     NodeHealth reported = local.withLinkedNodeIds(steadyNodeIds);
     reportedHealth = arePeersComparable ? reported : reported.toVersion4();
     publishView(
         new HealthView(localNodeId, local, healthByNodeId, missingNodeIds, replicaProblems));
+  }
+
+  /** A delay that most peers share is no problem of this node, but explains slow requests. */
+  private static void logLongDelays(NodeHealth health) {
+    if (health.readDelayMicros() >= MIN_LOGGED_READ_DELAY_MICROS
+        || health.loopDelayMicros() >= MIN_LOGGED_LOOP_DELAY_MICROS) {
+      LOGGER.info(
+          "this node is slow: readDelayMillis={} loopDelayMillis={} linkDelayMillis={}",
+          health.readDelayMicros() / 1_000,
+          health.loopDelayMicros() / 1_000,
+          health.linkDelayMicros() / 1_000);
+    }
   }
 
   /**
