@@ -143,7 +143,7 @@ final class CongestionEstimator {
     return 0;
   }
 
-  private static long countFrames(List<LinkSample> samples) {
+  static long countFrames(List<LinkSample> samples) {
     return samples.stream().mapToLong(LinkSample::frameCount).sum();
   }
 }

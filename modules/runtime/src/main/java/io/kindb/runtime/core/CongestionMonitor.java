@@ -1,5 +1,6 @@
 package io.kindb.runtime.core;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.kindb.runtime.core.CongestionEstimator.LinkSample;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,16 @@ public final class CongestionMonitor {
   /** With fewer peers, the messages of one turn share frames without waiting. */
   private static final int MIN_PEER_COUNT = 9;
 
-  private static final int COST_PER_DELAY = 4;
+  /**
+   * A window ends early at this multiple of the previous one's frames. The backlog of a sudden
+   * load would otherwise depend on the point of the window at which it began.
+   */
+  private static final int MAX_FRAME_COUNT_GROWTH = 4;
+
+  /** Fewer frames do not show a backlog yet. */
+  private static final int MIN_FRAME_LIMIT = 400;
+
+  private static final int COST_PER_DELAY = 5;
   private static final int LINK_DELAY_DIVISOR = 8;
 
   private static final double MESSAGE_RATE_GAIN = 0.25;
@@ -34,6 +44,7 @@ public final class CongestionMonitor {
 
   private final CongestionEstimator estimator = new CongestionEstimator();
   private final Queue<FrameSchedule> windowSchedules = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger remainingFrameCount = new AtomicInteger(MIN_FRAME_LIMIT);
   private volatile long windowStartNanos;
   private volatile long delayNanos;
   private volatile long linkDelayNanos;
@@ -81,6 +92,10 @@ public final class CongestionMonitor {
     return windowStartNanos;
   }
 
+  void countFrame() {
+    remainingFrameCount.decrementAndGet();
+  }
+
   /** Called for the first frame of {@code schedule} in each window. */
   void addToWindow(FrameSchedule schedule) {
     windowSchedules.add(schedule);
@@ -98,7 +113,7 @@ public final class CongestionMonitor {
   }
 
   private boolean isWindowOver(long nowNanos) {
-    return Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS;
+    return Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS || remainingFrameCount.get() <= 0;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // The caller holds the lock.
@@ -112,6 +127,8 @@ public final class CongestionMonitor {
       samples.add(schedule.finishWindow(nowNanos));
       messagesPerNano += schedule.getUrgentMessagesPerNano();
     }
+    long frameCount = CongestionEstimator.countFrames(samples) * WINDOW_NANOS / Math.max(1, durationNanos);
+    remainingFrameCount.set(Math.clamp(MAX_FRAME_COUNT_GROWTH * frameCount, MIN_FRAME_LIMIT, Integer.MAX_VALUE));
     urgentMessagesPerNano += MESSAGE_RATE_GAIN * (messagesPerNano - urgentMessagesPerNano);
     boolean hasManyPeers =
         samples.stream().mapToInt(LinkSample::peerNodeId).distinct().count() >= MIN_PEER_COUNT;

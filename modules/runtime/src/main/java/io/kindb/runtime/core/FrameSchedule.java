@@ -92,6 +92,7 @@ final class FrameSchedule {
       if (windowFrameCount++ == 0) {
         monitor.addToWindow(this);
       }
+      monitor.countFrame();
       windowUrgentMessageCount += urgentMessageCount;
       urgentMessageCount = 0;
       queuedBytes = 0;
