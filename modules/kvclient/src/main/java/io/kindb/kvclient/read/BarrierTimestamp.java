@@ -370,6 +370,11 @@ public final class BarrierTimestamp {
                   timestamp = Math.max(timestamp, answer.page().timestamp());
                 }
               }
+              // Their fences have probably refused, and a slow partition would say so late.
+              if (!omittedIds.isEmpty()
+                  && gateway.cluster().getSchemas().getLatestVersion() > sender.getTag().version()) {
+                throw new RetryException(RetryException.Reason.STALE_CATALOG);
+              }
               return askEachPartition(omittedIds, time, timestamp);
             });
   }
