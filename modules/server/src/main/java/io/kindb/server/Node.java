@@ -223,13 +223,16 @@ public final class Node implements AutoCloseable {
     engines.getFirst().collector().startHistoryCopies();
   }
 
-  /** Yields the recent statements per second of a sample of the other nodes. On loop 0. */
-  public Promise<Double> measurePeerStatementRate() {
+  /**
+   * Yields the statements per second of a sample of the other nodes: the lower of the recent rate
+   * and that just before {@code earlierMicros} on the wall clock. On loop 0.
+   */
+  public Promise<Double> measurePeerStatementRate(long earlierMicros) {
     return engines
         .getFirst()
         .collector()
         .collectSampleHistory()
-        .map(history -> history.computeRecentRate(runtime.getWallClockMicros()));
+        .map(history -> Math.min(history.computeRecentRate(runtime.getWallClockMicros()), history.computeEarlierRate(earlierMicros)));
   }
 
   /** Returns how long a read now waits for a worker that reads from the disk. Thread-safe. */

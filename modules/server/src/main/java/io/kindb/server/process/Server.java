@@ -1,5 +1,6 @@
 package io.kindb.server.process;
 
+import java.lang.management.ManagementFactory;
 import io.kindb.backup.store.AbortableStores;
 import io.kindb.backup.store.ObjectStores;
 import io.kindb.catalog.SqlException;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
 final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
+
+  /** Peers that have served for this long have compiled their code, whenever they started. */
+  private static final long MAX_START_AGE_MILLIS = 60_000;
 
   /** The least time for which /ready fails before a decommission drains the clients. */
   private static final long DECOMMISSION_DRAIN_DELAY_MILLIS = 10_000;
@@ -158,10 +162,13 @@ final class Server implements AutoCloseable {
   /** Blocks for the {@link WarmUp} of the started node, if it needs one. */
   void runWarmUp(BooleanSupplier isCanceled) {
     EventLoop loop = runtime.getEventLoop(0);
+    // Peers that served nothing before this process began have no more compiled code than it has.
+    long uptimeMillis = Math.min(ManagementFactory.getRuntimeMXBean().getUptime(), MAX_START_AGE_MILLIS);
+    long startMicros = runtime.getWallClockMicros() - 1_000 * uptimeMillis;
     var warmUp =
         new WarmUp(
             options,
-            () -> LoopFutures.startOperation(loop, node::measurePeerStatementRate).join(),
+            () -> LoopFutures.startOperation(loop, () -> node.measurePeerStatementRate(startMicros)).join(),
             isCanceled);
     if (warmUp.isNeeded()) {
       loop.execute(() -> node.setPhase(NodePhase.WARMING_UP));

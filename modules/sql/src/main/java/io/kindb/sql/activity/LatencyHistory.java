@@ -92,6 +92,11 @@ public final class LatencyHistory {
     return statementCount * 1e6 / (nowMicros - firstNumber * INTERVAL_MICROS);
   }
 
+  /** Returns the statements per second of the last interval that ended by {@code timeMicros}. */
+  public double computeEarlierRate(long timeMicros) {
+    return summarizeInterval(timeMicros / INTERVAL_MICROS - 1).statementsPerSecond();
+  }
+
   private Sample summarizeInterval(long number) {
     LatencyHistogram histogram = histograms.getOrDefault(number, new LatencyHistogram());
     return new Sample(
