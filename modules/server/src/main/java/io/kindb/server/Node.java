@@ -232,7 +232,11 @@ public final class Node implements AutoCloseable {
         .getFirst()
         .collector()
         .collectSampleHistory()
-        .map(history -> Math.min(history.computeRecentRate(runtime.getWallClockMicros()), history.computeEarlierRate(earlierMicros)));
+        .map(
+            history ->
+                Math.min(
+                    history.computeRecentRate(runtime.getWallClockMicros()),
+                    history.computeEarlierRate(earlierMicros)));
   }
 
   /** Returns how long a read now waits for a worker that reads from the disk. Thread-safe. */

@@ -372,7 +372,8 @@ public final class BarrierTimestamp {
               }
               // Their fences have probably refused, and a slow partition would say so late.
               if (!omittedIds.isEmpty()
-                  && gateway.cluster().getSchemas().getLatestVersion() > sender.getTag().version()) {
+                  && gateway.cluster().getSchemas().getLatestVersion()
+                      > sender.getTag().version()) {
                 throw new RetryException(RetryException.Reason.STALE_CATALOG);
               }
               return askEachPartition(omittedIds, time, timestamp);

@@ -1,12 +1,12 @@
 package io.kindb.runtime.core;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.kindb.runtime.core.CongestionEstimator.LinkSample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,8 +26,8 @@ public final class CongestionMonitor {
   private static final int MIN_PEER_COUNT = 9;
 
   /**
-   * A window ends early at this multiple of the previous one's frames. The backlog of a sudden
-   * load would otherwise depend on the point of the window at which it began.
+   * A window ends early at this multiple of the previous one's frames. The backlog of a sudden load
+   * would otherwise depend on the point of the window at which it began.
    */
   private static final int MAX_FRAME_COUNT_GROWTH = 4;
 
@@ -127,8 +127,10 @@ public final class CongestionMonitor {
       samples.add(schedule.finishWindow(nowNanos));
       messagesPerNano += schedule.getUrgentMessagesPerNano();
     }
-    long frameCount = CongestionEstimator.countFrames(samples) * WINDOW_NANOS / Math.max(1, durationNanos);
-    remainingFrameCount.set(Math.clamp(MAX_FRAME_COUNT_GROWTH * frameCount, MIN_FRAME_LIMIT, Integer.MAX_VALUE));
+    long frameCount =
+        CongestionEstimator.countFrames(samples) * WINDOW_NANOS / Math.max(1, durationNanos);
+    remainingFrameCount.set(
+        Math.clamp(MAX_FRAME_COUNT_GROWTH * frameCount, MIN_FRAME_LIMIT, Integer.MAX_VALUE));
     urgentMessagesPerNano += MESSAGE_RATE_GAIN * (messagesPerNano - urgentMessagesPerNano);
     boolean hasManyPeers =
         samples.stream().mapToInt(LinkSample::peerNodeId).distinct().count() >= MIN_PEER_COUNT;

@@ -1,6 +1,5 @@
 package io.kindb.server.process;
 
-import java.lang.management.ManagementFactory;
 import io.kindb.backup.store.AbortableStores;
 import io.kindb.backup.store.ObjectStores;
 import io.kindb.catalog.SqlException;
@@ -30,6 +29,7 @@ import io.kindb.storage.rocksdb.RocksStorage;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -163,12 +163,15 @@ final class Server implements AutoCloseable {
   void runWarmUp(BooleanSupplier isCanceled) {
     EventLoop loop = runtime.getEventLoop(0);
     // Peers that served nothing before this process began have no more compiled code than it has.
-    long uptimeMillis = Math.min(ManagementFactory.getRuntimeMXBean().getUptime(), MAX_START_AGE_MILLIS);
+    long uptimeMillis =
+        Math.min(ManagementFactory.getRuntimeMXBean().getUptime(), MAX_START_AGE_MILLIS);
     long startMicros = runtime.getWallClockMicros() - 1_000 * uptimeMillis;
     var warmUp =
         new WarmUp(
             options,
-            () -> LoopFutures.startOperation(loop, () -> node.measurePeerStatementRate(startMicros)).join(),
+            () ->
+                LoopFutures.startOperation(loop, () -> node.measurePeerStatementRate(startMicros))
+                    .join(),
             isCanceled);
     if (warmUp.isNeeded()) {
       loop.execute(() -> node.setPhase(NodePhase.WARMING_UP));

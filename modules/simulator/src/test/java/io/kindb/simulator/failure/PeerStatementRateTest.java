@@ -46,7 +46,12 @@ class PeerStatementRateTest extends TwoClientTestBase {
     var rate = new Promise<Double>();
     process
         .getEventLoop(0)
-        .execute(() -> cluster.getNode(STARTING_INDEX).measurePeerStatementRate(startMicros).forwardTo(rate));
+        .execute(
+            () ->
+                cluster
+                    .getNode(STARTING_INDEX)
+                    .measurePeerStatementRate(startMicros)
+                    .forwardTo(rate));
     return simulation.await(rate);
   }
 

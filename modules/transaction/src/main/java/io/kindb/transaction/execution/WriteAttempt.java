@@ -15,7 +15,6 @@ import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
-import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
@@ -320,7 +319,6 @@ final class WriteAttempt {
     if (scope.buffer().getReservedBytes() > 0) {
       TransactionSize.checkPrepareSizes(request);
     }
-    settings.waits().startPhase(Phase.COMMIT);
     return state
         .getPermitClient()
         .runCommit(request, () -> sendAttempt(request), settings.cancellation()::throwIfCancelled)
@@ -374,11 +372,7 @@ final class WriteAttempt {
 
     return cascadeRoots.isEmpty()
         ? Promise.done()
-        : settings
-            .waits()
-            .measureWait(
-                Phase.CASCADE,
-                new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots));
+        : new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots);
   }
 
   /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */
