@@ -49,7 +49,7 @@ The first version sent a row before its children at two fixed limits, and at any
 
 My first version of both waits ended with the cascade's last step. The rows then still came in the wrong order, because the stream releases them only when their tombstones are removed, 200 ms later.
 
-**What is not solved.** A table that is unrelated to the cascade can be written under two names within one wait. That needs two commits at the cascade's end, and a restart between them is the normal case, since the subscriber stops at the new name.
+**What that version did not solve** (see [the next](stream-waits-without-limits.md)). A table that is unrelated to the cascade can be written under two names within one wait. That needs two commits at the cascade's end, and a restart between them is the normal case, since the subscriber stops at the new name.
 I designed that split twice. With the first commit at the rename's LSN, its changes have LSNs above their commit, and Debezium would resume too late. With both at the end, the second part depends on the consumer's publications, which an operator may change just then. Both could lose changes, which is worse than the order.
 Making every such DDL wait for all cascades would delay migrations of unrelated tables, and would still miss the cascades that begin meanwhile.
 

@@ -6,6 +6,7 @@ import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.ReplicationSlot;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -21,6 +22,7 @@ abstract class SlotTestBase {
   final SimulatedCluster cluster;
   final Simulation simulation;
   final SimulatedConnection connection;
+  boolean joinsTransactions = true;
 
   SlotTestBase() {
     this(SimulatedCluster.start(1, 3, 32));
@@ -54,6 +56,7 @@ abstract class SlotTestBase {
                 new ReplicationSlot.Owner(0, nodeIndex),
                 List.of("feed"),
                 startLsn,
+                joinsTransactions,
                 cluster.getMachine(nodeIndex).getProcess().getDisk(),
                 SpillDirectory.NAME));
   }
@@ -85,6 +88,28 @@ abstract class SlotTestBase {
                             })
                         .map(lsn -> lsn < endLsn)));
     return transactions;
+  }
+
+  void deleteWithStalledCascade(String delete) {
+    stallCascades(/* delayMillis= */ 1_000_000);
+    connection.query("SET cascade_wait = 0");
+    connection.query(delete);
+  }
+
+  void stallCascades(int delayMillis) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? delayMillis
+                : 0);
+  }
+
+  void finishCascade() {
+    simulation.setCallDelay(_ -> 0);
+    while (!connection.query("TABLE kindb.cascades").isEmpty()) {
+      simulation.runFor(100);
+    }
   }
 
   private static String formatChange(DecodedTransaction.Change change) {

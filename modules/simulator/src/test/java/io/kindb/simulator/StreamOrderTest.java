@@ -8,9 +8,7 @@ import io.kindb.control.stream.LoggedTransaction;
 import io.kindb.control.stream.Lsns;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
-import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -223,6 +221,24 @@ class StreamOrderTest extends SlotTestBase {
                 "DELETE projects 1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE projects SET lead_id = 99",
+        "INSERT INTO projects VALUES (5, 1, 99)",
+      })
+  void danglingDeferredReferenceOfADelayedRowEndsWithItsTransaction(String write) {
+    connection.query(
+        """
+        ALTER TABLE projects ADD lead_id int REFERENCES users DEFERRABLE INITIALLY DEFERRED;
+        ALTER TABLE comments ADD project_id int REFERENCES projects""");
+    deleteWithStalledCascade("BEGIN; %s; DELETE FROM projects; COMMIT".formatted(write));
+    finishCascade();
+
+    List<String> first = readTransactions(1, openSlot(1)).getFirst();
+    assertThat(first).contains(first.getFirst().replaceFirst("\\w+", "DELETE"));
+  }
+
   @Test
   void updatedKeyIsSentWithTheCascadeThatRemovesItsReferences() {
     connection.query(
@@ -375,7 +391,6 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
-  @ExpectedFailure("one transaction cannot have both names of a table")
   void childrenPrecedeAReusedKeyAcrossTheRenameOfAnUnrelatedTable() {
     connection.query("CREATE TABLE notes (id int PRIMARY KEY)");
     deleteWithStalledCascade("DELETE FROM projects");
@@ -538,17 +553,6 @@ class StreamOrderTest extends SlotTestBase {
     }
   }
 
-  private void deleteWithStalledCascade(String delete) {
-    simulation.setCallDelay(
-        request ->
-            request instanceof PartitionRequest.Envelope envelope
-                    && envelope.request() instanceof PartitionRequest.ApplySteps
-                ? 1_000_000
-                : 0);
-    connection.query("SET cascade_wait = 0");
-    connection.query(delete);
-  }
-
   /** Inserts 55 MB. */
   private void insertWideRows(String tableName, int parentId) {
     for (int id = 10; id < 230; id++) {
@@ -561,12 +565,5 @@ class StreamOrderTest extends SlotTestBase {
   private void executeAfterCascade(String sql) {
     simulation.schedule(2_000, () -> simulation.setCallDelay(_ -> 0));
     connection.query(sql);
-  }
-
-  private void finishCascade() {
-    simulation.setCallDelay(_ -> 0);
-    while (!connection.query("TABLE kindb.cascades").isEmpty()) {
-      simulation.runFor(100);
-    }
   }
 }

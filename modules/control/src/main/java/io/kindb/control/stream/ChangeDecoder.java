@@ -13,7 +13,9 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.control.job.CommitDecision;
 import io.kindb.control.stream.ChangeReplayer.ReplayedChange;
 import io.kindb.control.stream.DecodedTransaction.Change;
+import io.kindb.control.stream.ReferenceOrder.ChangedKeys;
 import io.kindb.partition.protocol.CommittedChange;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -85,20 +88,9 @@ final class ChangeDecoder {
     return delayer == null || schema == null ? initialDeletes : delayer.listDeletes();
   }
 
-  /** See {@link DeleteDelayer#mayHaveOrphans}. */
-  boolean mayHaveOrphans() {
-    return delayer != null && delayer.mayHaveOrphans();
-  }
-
-  /** See {@link DeleteDelayer#takeEarlyReleaseFlag}. */
-  boolean takeEarlyReleaseFlag() {
-    return delayer != null && delayer.takeEarlyReleaseFlag();
-  }
-
-  void forgetOrphans() {
-    if (delayer != null) {
-      delayer.forgetOrphans();
-    }
+  /** Returns the planner that must get each decoded transaction, or null if nothing is delayed. */
+  @Nullable JoinPlanner createJoinPlanner() {
+    return delayer == null ? null : new JoinPlanner(hold.gateway().loop(), delayer);
   }
 
   Promise<DecodedTransaction> decodeTransaction(LoggedTransaction transaction) {
@@ -285,7 +277,11 @@ final class ChangeDecoder {
             .distinct()
             .toList();
     tombstoneTables.forEach(table -> cascadeTableIds.addAll(Edges.findAffectedTableIds(table)));
-    boolean mayDelay = !deletes.isEmpty() || !tombstoneTables.isEmpty();
+    CommittedChange first = transaction.changes().getFirst();
+    boolean mayDelay =
+        !deletes.isEmpty()
+            || !tombstoneTables.isEmpty()
+            || deletes.isAwaited(first.transactionId());
     var undelayed = new ArrayList<Change>(replayed.size());
     var delayed = new ArrayList<Change>(0);
     for (ReplayedChange next : replayed) {
@@ -295,7 +291,7 @@ final class ChangeDecoder {
         deletes.addDelete(
             change.table(),
             createDelayedDelete(
-                transaction.changes().getFirst(),
+                first,
                 next,
                 transaction.commitLsn() - delayed.size(),
                 cascadeTableIds,
@@ -315,14 +311,35 @@ final class ChangeDecoder {
         deletes.acceptUpdate(change);
       }
     }
-    for (Change delete :
-        deletes.takeReleasedDeletes(transaction.changes().getFirst().followsUpgrade())) {
+    if (!delayed.isEmpty()) {
+      findUncheckedKeys(undelayed).forEach(deletes::releaseHolder);
+    }
+    for (Change delete : deletes.takeReleasedDeletes(first.followsUpgrade())) {
       released.add(
           delete.lsn() < transaction.beginLsn()
               ? delete
               : delayed.get((int) (transaction.commitLsn() - 1 - delete.lsn())));
     }
     return undelayed;
+  }
+
+  /**
+   * Returns the primary keys of the rows that got a deferrable reference. If the transaction has
+   * then deleted such a row, its parent may never have existed, so the delete cannot be delayed.
+   */
+  private static Set<byte[]> findUncheckedKeys(List<Change> changes) {
+    Set<byte[]> keys = new TreeSet<>(Bytes.ORDER);
+    for (Change change : changes) {
+      TableSchema table = change.table();
+      if (change.newValue() != null
+          && !table.getChildEdges().isEmpty()
+          && table.getParentEdges().stream().anyMatch(edge -> edge.getForeignKey().isDeferrable())
+          && (keys.remove(change.oldKey())
+              || !ChangedKeys.computeKeys(change).addedReferences().isEmpty())) {
+        keys.add(change.key());
+      }
+    }
+    return keys;
   }
 
   private static boolean canBeDelayed(Change change) {

@@ -10,8 +10,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.KeyMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +23,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the DELETE of a row until no other row of the consumer references it (L6).
@@ -42,6 +42,17 @@ final class DeleteDelayer {
   private static final long MAX_HEAP_BYTES = 48 << 20;
 
   private static final int HEAP_BYTES_PER_ROW = 400;
+
+  /** Of each cascade's rows that are released early, only so many have their keys reported. */
+  private static final int MAX_REPORTED_ROW_COUNT = 10_000;
+
+  /**
+   * The rows that one transaction has released although a reference to them may be removed later.
+   *
+   * @param cascadeIds the cascades that may still delete their children
+   * @param omitsKeys whether {@code keys} is incomplete
+   */
+  record EarlyRelease(List<byte[]> keys, Set<TransactionId> cascadeIds, boolean omitsKeys) {}
 
   private static final class Node {
     final TableSchema table;
@@ -67,18 +78,12 @@ final class DeleteDelayer {
     final Set<Node> tombstoneNodes = new LinkedHashSet<>(2);
   }
 
-  /** The rows that were released while delayed. They have no effect on the other state. */
-  private static final class EarlyReleases {
-    /** The hashes of their own keys, until the {@code tombstoneKeys} have ended. */
-    final LongSet keyHashes = new LongOpenHashSet(0);
-
-    /** Those keys that delayed rows referenced then. */
-    final List<byte[]> referencedKeys = new ArrayList<>(0);
-
-    final Set<TransactionId> cascadeIds = new HashSet<>(0);
-
-    /** The tombstones that those cascades had then, until they end. */
+  /** A cascade that has lost a pinned row. It has no effect on which rows are delayed. */
+  private static final class AwaitedCascade {
+    /** Those that it had then, until they end. Its roots outlast all its other descendants. */
     final Set<byte[]> tombstoneKeys = KeyMap.createLookupSet();
+
+    int releasedCount;
   }
 
   /** From the oldest. */
@@ -95,8 +100,15 @@ final class DeleteDelayer {
   private final ArrayDeque<Node> candidates = new ArrayDeque<>();
 
   private final List<Node> releasedNodes = new ArrayList<>();
-  private EarlyReleases earlyReleases = new EarlyReleases();
-  private boolean hasEarlyRelease;
+  private final Map<TransactionId, AwaitedCascade> awaitedById = new HashMap<>(0);
+
+  // The early releases of the current transaction.
+
+  private final List<byte[]> pinnedKeys = new ArrayList<>(0);
+  private final List<byte[]> otherKeys = new ArrayList<>(0);
+  private final Set<TransactionId> releasingIds = new HashSet<>(0);
+  private boolean omitsKeys;
+
   private long sizeBytes;
 
   boolean isEmpty() {
@@ -131,7 +143,7 @@ final class DeleteDelayer {
   }
 
   void endTombstone(byte[] rowKey) {
-    earlyReleases.tombstoneKeys.remove(rowKey);
+    removeAwaitedTombstones(keys -> keys.remove(rowKey));
     Node node = nodesByOwnKey.get(rowKey);
     if (node != null && node.delete.hasTombstone()) {
       clearTombstone(node);
@@ -169,6 +181,8 @@ final class DeleteDelayer {
         nodes.stream()
             .filter(node -> !keptByTable.computeIfAbsent(node.table, old -> isKept(old, schema)))
             .toList());
+    removeAwaitedTombstones(
+        keys -> keys.removeIf(key -> schema.findTable(Keys.getRelationId(key)) == null));
     List<Node> oldNodes = List.copyOf(nodes);
     nodes.clear();
     nodesByOwnKey.clear();
@@ -203,7 +217,7 @@ final class DeleteDelayer {
       releaseOldest(_ -> true);
     }
     while (getHeapBytes() > MAX_HEAP_BYTES) {
-      releaseEarly(nodes.iterator().next());
+      releaseNode(nodes.iterator().next());
       releaseCandidates();
     }
     if (releasedNodes.isEmpty()) {
@@ -229,37 +243,47 @@ final class DeleteDelayer {
     return changes;
   }
 
-  /** Returns whether the consumer may have a child of a row that was released early. */
-  boolean mayHaveOrphans() {
-    if (!earlyReleases.tombstoneKeys.isEmpty()) {
-      return true;
-    }
-    List<byte[]> keys = earlyReleases.referencedKeys;
-    LongSet hashes = earlyReleases.keyHashes;
-    if (!hashes.isEmpty()) {
-      childrenByParentKey.keySet().stream()
-          .filter(key -> hashes.contains(Keys.computeHash(key)))
-          .forEach(keys::add);
-      hashes.clear();
-    }
-    while (!keys.isEmpty() && !childrenByParentKey.containsKey(keys.getLast())) {
-      keys.removeLast();
-    }
-    return !keys.isEmpty();
+  /** Returns the early releases since the previous call, or null if there were none. */
+  @Nullable EarlyRelease takeEarlyRelease() {
+    otherKeys.removeIf(key -> !isReferenced(key));
+    EarlyRelease release =
+        otherKeys.isEmpty() && releasingIds.isEmpty()
+            ? null
+            : new EarlyRelease(
+                Stream.concat(pinnedKeys.stream(), otherKeys.stream()).toList(),
+                Set.copyOf(releasingIds),
+                omitsKeys);
+    pinnedKeys.clear();
+    otherKeys.clear();
+    releasingIds.clear();
+    omitsKeys = false;
+    return release;
   }
 
-  /** Returns whether a row was released early since the previous call. */
-  boolean takeEarlyReleaseFlag() {
-    boolean result = hasEarlyRelease;
-    hasEarlyRelease = false;
-    return result;
+  void forgetEarlyReleases() {
+    takeEarlyRelease();
+    awaitedById.clear();
   }
 
-  /** Makes {@link #mayHaveOrphans} ignore the releases so far. */
-  void forgetOrphans() {
-    if (!earlyReleases.cascadeIds.isEmpty() || !earlyReleases.referencedKeys.isEmpty()) {
-      earlyReleases = new EarlyReleases();
-    }
+  /** Returns whether that cascade may still delete a child of a row that was released early. */
+  boolean isAwaited(TransactionId cascadeId) {
+    return awaitedById.containsKey(cascadeId);
+  }
+
+  boolean isReferenced(byte[] key) {
+    return childrenByParentKey.containsKey(key);
+  }
+
+  /** {@code commitLsn} must be that of a transaction. */
+  boolean hasDeleteBelow(long commitLsn) {
+    return !nodes.isEmpty() && nodes.iterator().next().delete.lsn() < commitLsn;
+  }
+
+  private void removeAwaitedTombstones(Predicate<Set<byte[]>> removal) {
+    awaitedById
+        .values()
+        .removeIf(
+            awaited -> removal.test(awaited.tombstoneKeys) && awaited.tombstoneKeys.isEmpty());
   }
 
   /** Frees a share of the limit, so that each pass over all rows releases many. */
@@ -272,7 +296,7 @@ final class DeleteDelayer {
         return;
       }
       if (!node.isReleased && condition.test(node)) {
-        releaseEarly(node);
+        releaseNode(node);
         releaseCandidates();
       }
     }
@@ -288,7 +312,7 @@ final class DeleteDelayer {
           && !candidate.delete.hasTombstone()
           && !iterateChildren(candidate).hasNext()
           && isPinned(candidate)) {
-        releaseEarly(candidate);
+        releaseNode(candidate);
       } else {
         findUnpinnedDescendants(candidate).forEach(this::releaseNode);
       }
@@ -324,14 +348,17 @@ final class DeleteDelayer {
       return true;
     }
     Cascade cascade = cascadesById.get(node.delete.deleteId());
-    if (cascade == null
-        || (!node.delete.mayBeKeyUpdate()
-            && node.table.getChildEdges().stream()
-                .noneMatch(edge -> edge.getDeleteBehavior().isBlocking()))) {
+    if (cascade == null || !mayHaveExemptReference(node)) {
       return false;
     }
     cascade.pinnedNodes.add(node);
     return true;
+  }
+
+  private static boolean mayHaveExemptReference(Node node) {
+    return node.delete.mayBeKeyUpdate()
+        || node.table.getChildEdges().stream()
+            .anyMatch(edge -> edge.getDeleteBehavior().isBlocking());
   }
 
   private Iterator<Node> iterateChildren(Node parent) {
@@ -342,23 +369,34 @@ final class DeleteDelayer {
         : childSets.stream().flatMap(Set::stream).iterator();
   }
 
-  private void releaseHolder(byte[] key) {
+  /** Releases the row that has {@code key}, if it is delayed. */
+  void releaseHolder(byte[] key) {
     Node holder = nodesByOwnKey.get(key);
     if (holder != null) {
       releaseWithChildren(List.of(holder));
     }
   }
 
-  private void releaseEarly(Node node) {
-    hasEarlyRelease = true;
-    node.ownKeys.forEach(key -> earlyReleases.keyHashes.add(Keys.computeHash(key)));
+  private void recordRelease(Node node) {
     TransactionId id = node.delete.deleteId();
-    if (isPinned(node) && earlyReleases.cascadeIds.add(id)) {
+    if (!isAwaited(id) && isPinned(node)) {
+      var created = new AwaitedCascade();
       requireNonNull(cascadesById.get(id))
           .tombstoneNodes
-          .forEach(holder -> earlyReleases.tombstoneKeys.add(holder.delete.key()));
+          .forEach(holder -> created.tombstoneKeys.add(holder.delete.key()));
+      awaitedById.put(id, created);
     }
-    releaseNode(node);
+    AwaitedCascade awaited = awaitedById.get(id);
+    if (awaited != null && (node.delete.hasTombstone() || mayHaveExemptReference(node))) {
+      releasingIds.add(id);
+      if (++awaited.releasedCount > MAX_REPORTED_ROW_COUNT) {
+        omitsKeys = true;
+      } else {
+        pinnedKeys.addAll(node.ownKeys);
+      }
+    } else {
+      otherKeys.addAll(node.ownKeys);
+    }
   }
 
   private void releaseWithChildren(Collection<Node> roots) {
@@ -367,12 +405,13 @@ final class DeleteDelayer {
       Node node = remaining.remove();
       if (!node.isReleased) {
         iterateChildren(node).forEachRemaining(remaining::add);
-        releaseEarly(node);
+        releaseNode(node);
       }
     }
   }
 
   private void releaseNode(Node node) {
+    recordRelease(node);
     node.isReleased = true;
     nodes.remove(node);
     releasedNodes.add(node);

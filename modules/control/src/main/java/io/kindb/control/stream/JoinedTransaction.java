@@ -1,202 +1,233 @@
 package io.kindb.control.stream;
 
-import io.kindb.catalog.Column;
-import io.kindb.catalog.StreamProperties.TableName;
-import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.control.stream.ChangeSpool.Extent;
 import io.kindb.control.stream.DecodedTransaction.Change;
+import io.kindb.control.stream.JoinPlanner.Range;
 import io.kindb.control.stream.ReferenceOrder.ChangedKeys;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive transactions that are sent as one, in an order that keeps foreign keys valid.
+ * Consecutive transactions that are sent as one, in an order that keeps foreign keys valid. Its
+ * memory does not depend on its size: the rows stay in their spool, and workers sort their extents
+ * in a temporary file.
  *
- * <p>The <i>tail</i> has the rows that were released before their children, and what depends on
+ * <p>The <i>tail</i> has the changes that give up a key of a referenced table, and what depends on
  * them. Only it is sorted. All other changes form the <i>head</i>, which precedes it. Once a
  * client's change is in the tail, so are those of all later clients, which thus keep their order.
  */
 final class JoinedTransaction {
-  /** The limits are the same on every node, so that each sends the same stream. */
-  private static final long MAX_HEAP_BYTES = 64 << 20;
+  private static final int MAX_BATCH_COUNT = 2_048;
+  private static final int EXTENT_WORD_COUNT = 3;
 
-  private static final long MAX_SPOOL_BYTES = 4L << 30;
-  private static final long MAX_PART_BYTES = 1 << 20;
+  /** The length of an extent whose offset is an index of {@link #barriers}. */
+  private static final int BARRIER_LENGTH = -1;
 
-  /** A TRUNCATE that follows the first {@code headCount} changes of the head. */
-  private record Truncation(int headCount, long beginLsn, List<TableSchema> tables) {}
+  /** A TRUNCATE, or without tables a rewrite. No change of the same table moves across it. */
+  private record Barrier(long beginLsn, List<TableSchema> truncatedTables) {}
+
+  /** The changes of a table in the tail, from its last barrier there on. */
+  private record TableTail(int barrierIndex, IntList indexes) {}
+
+  /** The extents of the next part, and the barrier that precedes them. */
+  private record PartPlan(@Nullable Barrier barrier, List<Extent> extents, boolean isContinued) {}
 
   private final EventLoop loop;
   private final ChangeSpool spool;
-  private final long beginLsn;
-  private final IntArrayList headIndexes = new IntArrayList();
-  private final IntArrayList tailIndexes = new IntArrayList();
-  private final ArrayDeque<Truncation> truncations = new ArrayDeque<>(0);
-  private final Map<Integer, Table> tablesByOid = new HashMap<>();
-  private final Map<TableName, Table> tablesByName = new HashMap<>();
-  private final Set<Integer> tailOids = new HashSet<>();
-  private ReferenceOrder tailOrder = new ReferenceOrder();
-  private boolean tailHasClientChange;
-  private LoggedTransaction last;
+  private final TemporaryFile file;
+  private final Range range;
+  private final JoinedTables tables = new JoinedTables();
+  private final List<Barrier> barriers = new ArrayList<>(0);
 
-  JoinedTransaction(EventLoop loop, ChangeSpool spool, LoggedTransaction first) {
+  /** The additions that a worker has yet to make, and the size of the rows that they retain. */
+  private final List<Runnable> batch = new ArrayList<>();
+
+  private long batchBytes;
+
+  // Only workers use these.
+
+  private final PagedLists lists;
+  private final IntList headExtents;
+  private final IntList tailExtents;
+  private final ReferenceOrder tailOrder;
+  private final Map<Integer, TableTail> tailsByOid = new HashMap<>();
+  private boolean tailHasClientChange;
+  private int sentWordCount;
+
+  JoinedTransaction(EventLoop loop, ChangeSpool spool, TemporaryFile file, Range range) {
     this.loop = loop;
     this.spool = spool;
-    beginLsn = first.beginLsn();
-    last = first;
+    this.file = file;
+    this.range = range;
+    lists = new PagedLists(file);
+    headExtents = lists.createList();
+    tailExtents = lists.createList();
+    tailOrder = new ReferenceOrder(lists::createList);
   }
 
-  long getCommitLsn() {
-    return last.commitLsn();
-  }
-
-  long estimateHeapBytes() {
-    return tailOrder.estimateHeapBytes()
-        + spool.estimateHeapBytes()
-        + (long) Integer.BYTES * spool.getChangeCount();
-  }
-
-  boolean isFull() {
-    return estimateHeapBytes() > MAX_HEAP_BYTES || spool.getSizeBytes() > MAX_SPOOL_BYTES;
-  }
-
-  /** Returns false if a subscriber would need DDL between the earlier ones and that transaction. */
-  boolean canAdd(DecodedTransaction transaction) {
-    List<TableSchema> truncatedTables = transaction.truncatedTables();
-    return truncatedTables.stream().noneMatch(table -> tailOids.contains(table.getTable().getOid()))
-        && streamTables(transaction)
-            .allMatch(
-                tableSchema -> {
-                  Table table = tableSchema.getTable();
-                  Table earlier =
-                      tablesByOid.getOrDefault(
-                          table.getOid(), tablesByName.get(TableName.of(table)));
-                  return earlier == null
-                      || ((earlier.id() == table.id() || truncatedTables.contains(tableSchema))
-                          && hasSameNames(earlier, table));
-                });
-  }
-
-  /** {@code hasEarlyRelease} states that it has a row whose children may follow later. */
-  Promise<Unit> addTransaction(DecodedTransaction transaction, boolean hasEarlyRelease) {
-    last = transaction.source();
-    streamTables(transaction)
-        .map(TableSchema::getTable)
-        .forEach(
-            table -> {
-              tablesByOid.put(table.getOid(), table);
-              tablesByName.put(TableName.of(table), table);
-            });
-    long[] lsn = {last.beginLsn()};
-    if (!transaction.truncatedTables().isEmpty()) {
-      truncations.add(new Truncation(headIndexes.size(), lsn[0]++, transaction.truncatedTables()));
+  /** Fails with SQLSTATE 0A000 if a subscriber would need DDL within the transaction. */
+  Promise<Unit> addPart(ChangeSpool.Part part) {
+    List<TableSchema> truncatedTables = part.truncatedTables();
+    if (!truncatedTables.isEmpty()) {
+      truncatedTables.forEach(tables::addTruncation);
+      submitBarrier(new Barrier(part.source().beginLsn(), truncatedTables), truncatedTables);
     }
-    boolean isCascade = last.changes().getFirst().cascadeId() != null;
-    return Slices.forEach(
-            loop,
-            transaction.changes(),
-            change ->
-                addChange(
-                    change,
-                    change.lsn() != 0 ? change.lsn() : ++lsn[0],
-                    /* isFromClient= */ !isCascade && change.lsn() == 0,
-                    hasEarlyRelease))
-        .then(_ -> spool.spillIfFull());
+    return Slices.forEach(loop, part.entries(), this::submitChange)
+        .then(
+            _ ->
+                batch.size() < MAX_BATCH_COUNT && batchBytes < ChangeSpool.MAX_PART_BYTES
+                    ? Promise.done()
+                    : file.executeOnWorker(this::applyBatch));
   }
 
-  private void addChange(Change change, long lsn, boolean isFromClient, boolean hasEarlyRelease) {
-    int index = spool.addChange(change, lsn);
-    ChangedKeys keys = ChangedKeys.computeKeys(change);
-    boolean startsInTail =
-        isFromClient
-            ? hasEarlyRelease || tailHasClientChange
-            : hasEarlyRelease && !change.table().getChildEdges().isEmpty();
-    if (!startsInTail && tailOrder.isIndependent(keys)) {
-      headIndexes.add(index);
-      return;
-    }
-    tailHasClientChange |= isFromClient;
-    tailIndexes.add(index);
-    tailOids.add(change.table().getTable().getOid());
-    // The order of the changes is valid, so each is a step of its own.
-    tailOrder.addChange(keys);
-    tailOrder.finishStep();
-  }
-
-  /** Passes the transaction to {@code consumer} in parts, unless it has no change. */
-  Promise<Unit> sendParts(Function<DecodedTransaction, Promise<Unit>> consumer) {
-    if (spool.getChangeCount() == 0 && truncations.isEmpty()) {
-      return Promise.done();
-    }
-    IntArrayList indexes = headIndexes;
-    tailOrder.sortIndexes().map(tailIndexes::getInt).forEach(indexes::add);
-    tailOrder = new ReferenceOrder();
-    int[] sentCount = {0};
-    return Promise.repeatWhile(
-        () -> {
-          int start = sentCount[0];
-          Truncation truncation = isTruncatedAt(start) ? truncations.remove() : null;
-          long partBytes = 0;
-          while (sentCount[0] < indexes.size()
-              && partBytes < MAX_PART_BYTES
-              && !isTruncatedAt(sentCount[0])) {
-            partBytes += spool.getSizeBytes(indexes.getInt(sentCount[0]++));
-          }
-          boolean isContinued = sentCount[0] < indexes.size() || !truncations.isEmpty();
-          var source =
-              new LoggedTransaction(
-                  last.timestamp(),
-                  truncation == null ? beginLsn : truncation.beginLsn,
-                  last.commitLsn(),
-                  List.of());
-          List<TableSchema> truncatedTables = truncation == null ? List.of() : truncation.tables;
-          return spool
-              .readChanges(indexes.subList(start, sentCount[0]))
-              .then(
-                  changes ->
-                      consumer.apply(
-                          new DecodedTransaction(source, truncatedTables, changes, isContinued)))
-              .map(_ -> isContinued);
-        });
+  /**
+   * Passes the transaction to {@code consumer} in parts, with the commit time {@code timestamp}.
+   */
+  Promise<Unit> sendParts(long timestamp, Function<DecodedTransaction, Promise<Unit>> consumer) {
+    return file.executeOnWorker(this::appendSortedTail)
+        .then(
+            _ ->
+                Promise.repeatWhile(
+                    () ->
+                        file.executeOnWorker(this::planPart)
+                            .then(plan -> sendPart(plan, timestamp, consumer))));
   }
 
   void close() {
-    spool.close();
+    file.close();
   }
 
-  private boolean isTruncatedAt(int headCount) {
-    return !truncations.isEmpty() && truncations.getFirst().headCount == headCount;
+  private void submitBarrier(Barrier barrier, List<TableSchema> barrierTables) {
+    var extent = new Extent(barriers.size(), BARRIER_LENGTH);
+    barriers.add(barrier);
+    List<Integer> oids = barrierTables.stream().map(table -> table.getTable().getOid()).toList();
+    batch.add(() -> addBarrier(extent, oids));
   }
 
-  private static Stream<TableSchema> streamTables(DecodedTransaction transaction) {
-    return Stream.concat(
-            transaction.truncatedTables().stream(),
-            transaction.changes().stream().map(Change::table))
-        .distinct();
+  private void submitChange(ChangeSpool.Entry entry) {
+    Change change = entry.change();
+    if (tables.addChange(change)) {
+      submitBarrier(new Barrier(range.beginLsn(), List.of()), List.of(change.table()));
+    }
+    ChangedKeys keys = ChangedKeys.computeKeys(change);
+    batch.add(() -> addChange(entry, keys));
+    batchBytes += entry.extent().length();
   }
 
-  /** A subscriber gets a new column first, and loses a dropped one last. */
-  private static boolean hasSameNames(Table earlier, Table later) {
-    return TableName.of(earlier).equals(TableName.of(later))
-        && earlier.columns().stream()
-            .filter(Column::isTransferred)
-            .allMatch(
-                column ->
-                    later.columns().stream()
-                        .filter(Column::isTransferred)
-                        .allMatch(
-                            other ->
-                                (other.id() == column.id()) == other.name().equals(column.name())));
+  private Unit applyBatch() {
+    batch.forEach(Runnable::run);
+    batch.clear();
+    batchBytes = 0;
+    return Unit.VALUE;
+  }
+
+  private void addBarrier(Extent extent, List<Integer> oids) {
+    if (!tailHasClientChange && oids.stream().noneMatch(tailsByOid::containsKey)) {
+      appendExtent(headExtents, extent);
+      return;
+    }
+    tailHasClientChange = true;
+    appendExtent(tailExtents, extent);
+    int index = tailOrder.addBarrier();
+    for (int oid : oids) {
+      TableTail earlier = tailsByOid.put(oid, new TableTail(index, lists.createList()));
+      if (earlier != null) {
+        tailOrder.addDependency(index, earlier.barrierIndex);
+        earlier.indexes.forEach((int earlierIndex) -> tailOrder.addDependency(index, earlierIndex));
+      }
+    }
+  }
+
+  private void addChange(ChangeSpool.Entry entry, ChangedKeys keys) {
+    TableSchema table = entry.change().table();
+    int oid = table.getTable().getOid();
+    TableTail tail = tailsByOid.get(oid);
+    boolean startsInTail =
+        (entry.isFromClient() && tailHasClientChange)
+            || (!keys.releasedKeys().isEmpty() && !table.getChildEdges().isEmpty())
+            || (tail != null && tail.barrierIndex != ReferenceOrder.NONE);
+    if (!startsInTail && tailOrder.isIndependent(keys)) {
+      appendExtent(headExtents, entry.extent());
+      return;
+    }
+    if (tail == null) {
+      tail = new TableTail(ReferenceOrder.NONE, lists.createList());
+      tailsByOid.put(oid, tail);
+    }
+    tailHasClientChange |= entry.isFromClient();
+    appendExtent(tailExtents, entry.extent());
+    // The order of the changes is valid, so each is a step of its own.
+    int index = tailOrder.addChange(keys);
+    tailOrder.finishStep();
+    tailOrder.addDependency(index, tail.barrierIndex);
+    tail.indexes.add(index);
+  }
+
+  private Unit appendSortedTail() {
+    applyBatch();
+    tailOrder
+        .sortIndexes()
+        .forEach(
+            (int index) ->
+                appendExtent(headExtents, getExtent(tailExtents, index * EXTENT_WORD_COUNT)));
+    return Unit.VALUE;
+  }
+
+  private PartPlan planPart() {
+    Barrier barrier = null;
+    var extents = new ArrayList<Extent>();
+    long partBytes = 0;
+    while (sentWordCount < headExtents.size() && partBytes < ChangeSpool.MAX_PART_BYTES) {
+      Extent extent = getExtent(headExtents, sentWordCount);
+      if (extent.length() != BARRIER_LENGTH) {
+        extents.add(extent);
+        partBytes += extent.length();
+      } else if (barrier == null && extents.isEmpty()) {
+        barrier = barriers.get((int) extent.offset());
+      } else {
+        break;
+      }
+      sentWordCount += EXTENT_WORD_COUNT;
+    }
+    return new PartPlan(barrier, extents, sentWordCount < headExtents.size());
+  }
+
+  /** Yields whether another part follows. */
+  private Promise<Boolean> sendPart(
+      PartPlan plan, long timestamp, Function<DecodedTransaction, Promise<Unit>> consumer) {
+    Barrier barrier =
+        plan.barrier != null ? plan.barrier : new Barrier(range.beginLsn(), List.of());
+    var source = new LoggedTransaction(timestamp, barrier.beginLsn, range.commitLsn(), List.of());
+    return spool
+        .readChanges(plan.extents)
+        .then(
+            changes ->
+                consumer.apply(
+                    new DecodedTransaction(
+                        source,
+                        barrier.truncatedTables,
+                        changes.stream().map(tables::applyLastNames).toList(),
+                        plan.isContinued)))
+        .map(_ -> plan.isContinued);
+  }
+
+  private static void appendExtent(IntList words, Extent extent) {
+    words.add((int) (extent.offset() >>> Integer.SIZE));
+    words.add((int) extent.offset());
+    words.add(extent.length());
+  }
+
+  private static Extent getExtent(IntList words, int wordIndex) {
+    return new Extent(HashIndex.getLong(words, wordIndex), words.getInt(wordIndex + 2));
   }
 }

@@ -10,15 +10,15 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Slices;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Sorts the changes of one transaction for a consumer that checks foreign keys row by row: a key is
@@ -28,14 +28,12 @@ import java.util.stream.IntStream;
  *
  * <p>A change only moves ahead of one that needs it, and never ahead of an earlier one of its row.
  *
- * <p>It retains no change, and of a key only a 64-bit hash, so that it can sort a transaction whose
- * rows are on disk. Its records and linked lists are ranges of {@link #words}.
+ * <p>It retains no change, and of a key only a 64-bit hash, and all its lists may be on disk. Its
+ * records and linked lists are ranges of {@link #words}.
  */
 final class ReferenceOrder {
   /** The index of no change, and the address of no record. */
-  private static final int NONE = -1;
-
-  private static final int HASH_ENTRY_BYTES = 24;
+  static final int NONE = HashIndex.ABSENT;
 
   // The offsets in the record of a key, which has its history up to the current step.
 
@@ -92,13 +90,17 @@ final class ReferenceOrder {
     }
   }
 
-  private final IntArrayList words = new IntArrayList();
-  private final IntArrayList changeAddresses = new IntArrayList();
-  private final Long2IntOpenHashMap keyAddressesByHash = new Long2IntOpenHashMap();
+  private final Supplier<IntList> listFactory;
+  private final IntList words;
+  private final IntList changeAddresses;
+  private final HashIndex keyAddressesByHash;
   private final List<ChangedKeys> currentStep = new ArrayList<>();
 
-  ReferenceOrder() {
-    keyAddressesByHash.defaultReturnValue(NONE);
+  ReferenceOrder(Supplier<IntList> listFactory) {
+    this.listFactory = listFactory;
+    words = listFactory.get();
+    changeAddresses = listFactory.get();
+    keyAddressesByHash = new HashIndex(listFactory);
   }
 
   /** Yields a mutable list. {@code changes} are ordered by step, and keep the unique keys valid. */
@@ -106,21 +108,15 @@ final class ReferenceOrder {
     if (!hasParentAndChild(changes)) {
       return Promise.of(changes);
     }
-    var order = new ReferenceOrder();
+    var order = new ReferenceOrder(IntArrayList::new);
     return Slices.forEach(loop, changes, change -> order.addChange(ChangedKeys.computeKeys(change)))
         .map(
             _ -> {
               order.finishStep();
               var sorted = new ArrayList<Change>(changes.size());
-              order.sortIndexes().forEach(index -> sorted.add(changes.get(index)));
+              order.sortIndexes().forEach((int index) -> sorted.add(changes.get(index)));
               return sorted;
             });
-  }
-
-  /** Is the same on every node. */
-  long estimateHeapBytes() {
-    return (long) Integer.BYTES * (words.size() + changeAddresses.size())
-        + (long) HASH_ENTRY_BYTES * keyAddressesByHash.size();
   }
 
   /** Returns whether a later change may precede all that were added. */
@@ -139,39 +135,59 @@ final class ReferenceOrder {
   }
 
   /** Returns the indexes of the added changes, in their new order. Requires {@link #finishStep}. */
-  IntStream sortIndexes() {
-    List<int[]> components = findComponents(/* awaitsFormerChildren= */ true);
-    if (components.size() == changeAddresses.size()) {
-      return components.stream().flatMapToInt(Arrays::stream);
-    }
-    int[] ranks = new int[changeAddresses.size()];
-    int rank = 0;
-    for (int[] component : findComponents(/* awaitsFormerChildren= */ false)) {
-      Arrays.sort(component);
-      for (int index : component) {
-        ranks[index] = rank++;
-      }
-    }
-    components.forEach(
-        component ->
+  IntList sortIndexes() {
+    IntList sorted = listFactory.get();
+    IntList ranks = listFactory.get();
+    findComponents(
+        /* awaitsFormerChildren= */ true,
+        component -> {
+          if (component.length > 1) {
+            if (ranks.isEmpty()) {
+              computeRanks(ranks);
+            }
             IntArrays.quickSort(
-                component, (first, second) -> Integer.compare(ranks[first], ranks[second])));
-    return components.stream().flatMapToInt(Arrays::stream);
+                component,
+                (first, second) -> Integer.compare(ranks.getInt(first), ranks.getInt(second)));
+          }
+          for (int index : component) {
+            sorted.add(index);
+          }
+        });
+    return sorted;
   }
 
-  private List<int[]> findComponents(boolean awaitsFormerChildren) {
-    int[][] dependencies = new int[changeAddresses.size()][];
-    var indexes = new IntArrayList();
-    for (int index = 0; index < dependencies.length; index++) {
+  /** Fills the empty list {@code ranks} with the order of the changes within a cycle. */
+  private void computeRanks(IntList ranks) {
+    ranks.size(changeAddresses.size());
+    int[] nextRank = {0};
+    findComponents(
+        /* awaitsFormerChildren= */ false,
+        component -> {
+          IntArrays.quickSort(component);
+          for (int index : component) {
+            ranks.set(index, nextRank[0]++);
+          }
+        });
+  }
+
+  private void findComponents(boolean awaitsFormerChildren, Consumer<int[]> consumer) {
+    IntList edges = listFactory.get();
+    IntList edgeOffsets = listFactory.get();
+    edgeOffsets.add(0);
+    for (int index = 0; index < changeAddresses.size(); index++) {
       int address = changeAddresses.getInt(index);
       if (awaitsFormerChildren) {
-        visitBackward(address + AWAITED_LISTS, list -> visitBackward(list, indexes::add));
+        visitBackward(address + AWAITED_LISTS, list -> visitBackward(list, edges::add));
       }
-      visitBackward(address + DEPENDENCIES, indexes::add);
-      dependencies[index] = IntArrays.reverse(indexes.toIntArray());
-      indexes.clear();
+      visitBackward(address + DEPENDENCIES, edges::add);
+      for (int low = edgeOffsets.getInt(index), high = edges.size() - 1;
+          low < high;
+          low++, high--) {
+        edges.set(low, edges.set(high, edges.getInt(low)));
+      }
+      edgeOffsets.add(edges.size());
     }
-    return StrongComponents.sortComponents(dependencies);
+    StrongComponents.visitComponents(edgeOffsets, edges, listFactory, consumer);
   }
 
   private static boolean hasParentAndChild(List<Change> changes) {
@@ -186,7 +202,14 @@ final class ReferenceOrder {
         .anyMatch(edge -> tableIds.contains(edge.getParent().getId()));
   }
 
-  void addChange(ChangedKeys keys) {
+  /** Adds a change without keys, and returns its index. Requires {@link #finishStep}. */
+  int addBarrier() {
+    changeAddresses.add(allocateWords(CHANGE_WORD_COUNT));
+    return changeAddresses.size() - 1;
+  }
+
+  /** Returns the index of the change. */
+  int addChange(ChangedKeys keys) {
     Change change = keys.change;
     if (!currentStep.isEmpty() && change.step() != currentStep.getFirst().change.step()) {
       finishStep();
@@ -214,6 +237,7 @@ final class ReferenceOrder {
         appendValue(address + FIRST_CHILDREN, index);
       }
     }
+    return index;
   }
 
   /** A step gives up its keys and references, then takes keys, and then references them. */
@@ -256,14 +280,16 @@ final class ReferenceOrder {
   }
 
   private int findKey(byte[] key) {
-    return keyAddressesByHash.get(Keys.computeHash(key));
+    return keyAddressesByHash.findAddress(Keys.computeHash(key));
   }
 
   /** Returns the address of the record of {@code key}, which it creates if absent. */
   private int getKey(byte[] key) {
-    int address = keyAddressesByHash.putIfAbsent(Keys.computeHash(key), words.size());
+    long hash = Keys.computeHash(key);
+    int address = keyAddressesByHash.findAddress(hash);
     if (address == NONE) {
       address = allocateWords(KEY_WORD_COUNT);
+      keyAddressesByHash.addAddress(hash, address);
       words.set(address + FORMER_CHILDREN, address + FIRST_CHILDREN);
     }
     return address;
@@ -276,7 +302,7 @@ final class ReferenceOrder {
     return words.size() - wordCount;
   }
 
-  private void addDependency(int index, int earlierIndex) {
+  void addDependency(int index, int earlierIndex) {
     if (earlierIndex != NONE) {
       appendValue(changeAddresses.getInt(index) + DEPENDENCIES, earlierIndex);
     }

@@ -150,7 +150,7 @@ public final class ReplicationSlots {
                                     _ -> Promise.failed(failure), _ -> Promise.failed(failure))));
   }
 
-  /** A slot's creation ends each {@link JoinedTransaction} that still waits for its cascade. */
+  /** Makes it unlikely that the snapshot is within a {@link JoinedTransaction} of another slot. */
   private Promise<Unit> awaitCascadesOfOtherSlots(Runnable cancellationCheck) {
     return store
         .readSlots()
@@ -181,9 +181,11 @@ public final class ReplicationSlots {
       ReplicationSlot created,
       Supplier<Promise<PinnedSnapshot>> snapshotTaker,
       Runnable cancellationCheck) {
+    var copyCheck = new TableCopyCheck(store, this::getHold, created, cancellationCheck);
     return getHold(created)
         .acquire()
         .then(timestamp -> derivePosition(timestamp, cancellationCheck))
+        .then(held -> copyCheck.readBacklogs(held.timestamp()).map(_ -> held))
         .then(
             held ->
                 snapshotTaker
@@ -191,6 +193,7 @@ public final class ReplicationSlots {
                     .then(
                         snapshot ->
                             skipChanges(created, held, snapshot.timestamp(), cancellationCheck)
+                                .then(start -> copyCheck.checkSnapshot(start.lsn()).map(_ -> start))
                                 .then(
                                     start ->
                                         store.updateSlot(
@@ -270,7 +273,7 @@ public final class ReplicationSlots {
   /**
    * Acquires a slot. Its reader skips the transactions that committed below {@code startLsn}. It
    * has temporary files in {@code spillDirectory} of {@code disk}, which the node empties when it
-   * starts.
+   * starts. Without {@code joinsTransactions}, a row can precede its children.
    */
   public Promise<SlotReader> openSlot(
       String name,
@@ -278,6 +281,7 @@ public final class ReplicationSlots {
       Owner owner,
       List<String> publicationNames,
       long startLsn,
+      boolean joinsTransactions,
       Disk disk,
       String spillDirectory) {
     return getIdleSlot(name, owner)
@@ -303,7 +307,8 @@ public final class ReplicationSlots {
                     slot,
                     publicationNames,
                     startLsn,
-                    () -> new ChangeSpool(gateway.loop(), disk, spillDirectory)));
+                    joinsTransactions,
+                    () -> new TemporaryFile(gateway.loop(), disk, spillDirectory)));
   }
 
   /** Fails with 55006 while another session uses the slot. */

@@ -1,11 +1,11 @@
 package io.kindb.control.stream;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  *
  * <p>Invariant: the holds advance only to a stored position, and a position is stored only after
  * the consumer has confirmed its LSN. So every unconfirmed transaction can be decoded again, on any
- * node.
+ * node. No position within a joined transaction is stored.
  */
 public final class SlotReader {
   private static final long HOLD_ADVANCE_INTERVAL_MILLIS = 10_000;
@@ -52,7 +52,8 @@ public final class SlotReader {
       ReplicationSlot acquired,
       List<String> publicationNames,
       long requestedLsn,
-      Supplier<ChangeSpool> spoolFactory) {
+      boolean joinsTransactions,
+      Supplier<TemporaryFile> fileFactory) {
     this.store = store;
     this.hold = hold;
     this.acquired = acquired;
@@ -62,7 +63,13 @@ public final class SlotReader {
     merger = new ChangeMerger(hold, confirmedPosition);
     decoder = new ChangeDecoder(hold, acquired, publicationNames, startLsn, merger::checkOpen);
     joiner =
-        new TransactionJoiner(hold.gateway().loop(), spoolFactory, confirmedPosition, startLsn);
+        new TransactionJoiner(
+            hold.gateway().loop(),
+            decoder.createJoinPlanner(),
+            joinsTransactions,
+            fileFactory,
+            startLsn,
+            this::discardPositions);
   }
 
   /**
@@ -81,27 +88,17 @@ public final class SlotReader {
 
   private Promise<Unit> passTransaction(
       LoggedTransaction transaction, Function<DecodedTransaction, Promise<Unit>> consumer) {
-    List<ReplicationSlot> slots = store.findWrittenSlots(transaction);
-    if (slots != null) {
-      joiner.setSlotCreationRunning(
-          slots.stream().anyMatch(slot -> slot.state() == ReplicationSlot.State.CREATING));
-    }
     return decoder
         .decodeTransaction(transaction)
         .then(
             decoded -> {
               merger.checkOpen();
-              return joiner.addTransaction(
-                  decoded,
-                  decoder.takeEarlyReleaseFlag(),
-                  decoder.mayHaveOrphans(),
-                  part -> passPart(part, consumer));
+              return joiner.addTransaction(decoded, part -> passPart(part, consumer));
             })
         .map(
             unit -> {
               if (!joiner.isWaiting()) {
                 decodedLsn = transaction.getEndLsn();
-                decoder.forgetOrphans();
               }
               return unit;
             });
@@ -133,11 +130,10 @@ public final class SlotReader {
 
   private long recordPosition() {
     merger.setDecoderBytes(decoder.getHeapBytes() + joiner.getHeapBytes());
-    if (joiner.isWaiting()) {
-      return decodedLsn;
-    }
     StreamPosition position = merger.getPosition();
-    decodedLsn = position.lsn();
+    if (!joiner.isWaiting()) {
+      decodedLsn = position.lsn();
+    }
     long nowMillis = hold.gateway().loop().getMonotonicMillis();
     long maxBytes =
         Math.min(MAX_POSITION_BYTES, (nowMillis - lastPositionMillis) * POSITION_BYTES_PER_MILLI);
@@ -152,12 +148,24 @@ public final class SlotReader {
               position.timestamp(),
               position.lsn(),
               decoder.getCatalogVersion(),
-              decoder.listDelayedDeletes(),
-              joiner.excludesNewSnapshots()
-                  && hold.gateway().clusterVersion().isActive(ClusterFeature.ROW_EVENTS)));
+              decoder.listDelayedDeletes()));
       unconfirmedBytes += unconfirmedPositions.getLast().computeDelayedBytes();
     }
     return decodedLsn;
+  }
+
+  private void discardPositions(JoinPlanner.Range range) {
+    for (Iterator<StreamPosition> positions = unconfirmedPositions.descendingIterator();
+        positions.hasNext(); ) {
+      StreamPosition position = positions.next();
+      if (position.lsn() < range.beginLsn()) {
+        return;
+      }
+      if (range.containsLsn(position.lsn())) {
+        positions.remove();
+        unconfirmedBytes -= position.computeDelayedBytes();
+      }
+    }
   }
 
   private Promise<Long> recordIfLost(RuntimeException failure) {

@@ -6,20 +6,17 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.system.InternalRows;
-import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's slots, in one internal row. Every edit must be safe to repeat, since an unknown
@@ -112,14 +109,6 @@ final class SlotStore {
                       : slot);
           return Unit.VALUE;
         });
-  }
-
-  /** Returns the slots that {@code transaction} has stored, or null if it has not written them. */
-  @Nullable List<ReplicationSlot> findWrittenSlots(LoggedTransaction transaction) {
-    List<CommittedChange.Row> rows = transaction.changes().getFirst().rows();
-    return rows.size() == 1 && Arrays.equals(rows.getFirst().key(), ROW_KEY)
-        ? decodeSlots(Optional.ofNullable(rows.getFirst().newValue()))
-        : null;
   }
 
   static SqlException createUndefinedError(String name) {

@@ -1,6 +1,5 @@
 package io.kindb.control.stream;
 
-import io.kindb.runtime.Since;
 import java.util.List;
 
 /**
@@ -9,16 +8,11 @@ import java.util.List;
  * @param lsn at least the end LSN of each of those, and below every LSN of a later one
  * @param catalogVersion the least version that decodes the later ones
  * @param delayedDeletes the deletes of those transactions that the stream has yet to send
- * @param excludesNewSnapshots whether the log shows that no slot is being created at this point
  */
 public record StreamPosition(
-    long timestamp,
-    long lsn,
-    long catalogVersion,
-    List<DelayedDelete> delayedDeletes,
-    @Since(6) boolean excludesNewSnapshots) {
+    long timestamp, long lsn, long catalogVersion, List<DelayedDelete> delayedDeletes) {
   StreamPosition(long timestamp, long lsn, long catalogVersion) {
-    this(timestamp, lsn, catalogVersion, List.of(), /* excludesNewSnapshots= */ false);
+    this(timestamp, lsn, catalogVersion, List.of());
   }
 
   /** Returns an LSN at or below those of all later messages. */

@@ -153,6 +153,7 @@ final class SlotConsumer {
             new ReplicationSlot.Owner(0, number),
             List.of(StreamChecker.PUBLICATION_NAME),
             lsn,
+            /* joinsTransactions= */ true,
             disk,
             SpillDirectory.NAME)
         .then(

@@ -13,6 +13,7 @@ import io.kindb.control.stream.Lsns;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -56,12 +57,16 @@ public final class StreamChecker {
   /** After a power loss, a replica can apply a commit before any node has its catalog version. */
   private final Map<Long, List<Effect.Commit>> unclassifiedCommitsByVersion = new TreeMap<>();
 
-  private final StreamReferenceChecker references = new StreamReferenceChecker(this::listRows);
+  private final StreamReferenceChecker references;
 
   private EventLoop.@Nullable Timer secondSlotTimer;
 
-  public StreamChecker(SimulatedCluster cluster) {
+  /** {@code clusterVersion} is the one in which {@code cluster} has started. */
+  public StreamChecker(SimulatedCluster cluster, int clusterVersion) {
     this.cluster = cluster;
+    references =
+        new StreamReferenceChecker(
+            this::listRows, !ClusterFeature.ROW_EVENTS.isActiveIn(clusterVersion));
     firstConsumer =
         new SlotConsumer(cluster, "first", /* delaysDeletes= */ true, this::applyTransaction);
     secondConsumer =

@@ -21,13 +21,16 @@ import java.util.function.BiFunction;
  */
 final class StreamReferenceChecker {
   private final BiFunction<TableSchema, Long, List<Row>> rowLister;
+  private final boolean allowsEarlyDeletes;
 
-  /** The parent keys that were deleted early, which is the stated exception. */
+  /** The parent keys that were deleted early, which is allowed until an upgrade is finished. */
   private final Set<byte[]> earlyKeys = new TreeSet<>(Bytes.ORDER);
 
   /** {@code rowLister} yields the consumer's rows of a table at a timestamp. */
-  StreamReferenceChecker(BiFunction<TableSchema, Long, List<Row>> rowLister) {
+  StreamReferenceChecker(
+      BiFunction<TableSchema, Long, List<Row>> rowLister, boolean allowsEarlyDeletes) {
     this.rowLister = rowLister;
+    this.allowsEarlyDeletes = allowsEarlyDeletes;
   }
 
   int getEarlyDeleteCount() {
@@ -60,7 +63,7 @@ final class StreamReferenceChecker {
       byte[] key = Edges.computeParentKey(edge, child);
       if (key != null && !parentKeys.contains(key) && !earlyKeys.contains(key)) {
         checkInvariant(
-            isReleasedByWrite(edge, key, transaction),
+            allowsEarlyDeletes && isReleasedByWrite(edge, key, transaction),
             "at lsn=%d the stream leaves %s of %s without its parent on %s",
             transaction.source().commitLsn(),
             Arrays.toString(child.values()),

@@ -104,7 +104,7 @@ public final class ClusterRun {
     boolean hasAllConsumers = scenario == Scenario.COMBINED || scenario == Scenario.BACKUP;
     streamChecker =
         changeChecker != null && (hasAllConsumers || seed % 3 == 1)
-            ? new StreamChecker(cluster)
+            ? new StreamChecker(cluster, clusterVersion)
             : null;
     simulation = cluster.getSimulation();
     backup =

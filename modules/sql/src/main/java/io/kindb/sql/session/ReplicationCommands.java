@@ -256,6 +256,7 @@ final class ReplicationCommands implements SessionSlots {
             owner,
             publicationNames,
             Lsns.parseLsn(start.startLsn()),
+            /* joinsTransactions= */ delaysDeletes(),
             engine.getServices().spillDirectory().getDisk(),
             SpillDirectory.NAME)
         .then(

@@ -1,0 +1,248 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.control.stream.ReplicationSlots;
+import io.kindb.control.stream.SlotReader;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stream waits for the children of a row that it cannot delay, whatever happens meanwhile. */
+class JoinedTransactionTest extends SlotTestBase {
+  private static final List<String> CASCADE_AND_UPDATE =
+      List.of("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "UPDATE users 4");
+
+  @BeforeEach
+  void createTables() {
+    connection.query(
+        """
+        CREATE TABLE users (id int PRIMARY KEY);
+        CREATE TABLE projects (id int PRIMARY KEY, owner_id int REFERENCES users);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
+        CREATE TABLE comments (id int PRIMARY KEY, task_id int REFERENCES tasks ON DELETE CASCADE);
+        CREATE TABLE notes (id int PRIMARY KEY, price int);
+        CREATE PUBLICATION feed FOR ALL TABLES""");
+    connection.query(
+        """
+        INSERT INTO users VALUES (1); INSERT INTO projects VALUES (1, 1);
+        INSERT INTO tasks VALUES (2, 1); INSERT INTO comments VALUES (3, 2)""");
+    createSlot();
+  }
+
+  @Test
+  void renamedTableHasItsLastNamesThroughout() {
+    beginCascadeAndUpdateKey();
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+    connection.query("ALTER TABLE notes RENAME TO memos");
+    connection.query("ALTER TABLE memos RENAME price TO cost");
+    connection.query("INSERT INTO memos VALUES (6, 60)");
+    finishCascade();
+
+    assertThat(readTransactions(1, openSlot(1)))
+        .containsExactly(appendChanges("INSERT memos 5", "INSERT memos 6"));
+    DecodedTransaction.Change first =
+        readDecodedTransactions(1, openSlot(1)).getFirst().changes().get(4);
+    assertThat(first.table().getTable().columns().get(1).name()).isEqualTo("cost");
+    assertThat(first.decodeNewRow().values()).containsExactly(5L, 50L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE notes ALTER id TYPE bigint USING id + 0",
+        "ALTER TABLE notes ADD token uuid DEFAULT gen_random_uuid()"
+      })
+  void childrenPrecedeAnUpdatedKeyAcrossARewrite(String ddl) {
+    beginCascadeAndUpdateKey();
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+    connection.query(ddl);
+    connection.query("DELETE FROM notes");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .isEqualTo(appendChanges("INSERT notes 5", "DELETE notes 5"));
+  }
+
+  @Test
+  void truncateKeepsItsPositionAmongTheWaitingWrites() {
+    beginCascadeAndUpdateKey();
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+    connection.query("TRUNCATE notes");
+    connection.query("INSERT INTO notes VALUES (6, 60)");
+    finishCascade();
+
+    assertThat(readTransactions(1, openSlot(1)))
+        .containsExactly(appendChanges("INSERT notes 5"), List.of("INSERT notes 6"));
+    List<DecodedTransaction> parts = readDecodedTransactions(1, openSlot(1));
+    assertThat(parts).map(DecodedTransaction::isContinued).containsExactly(true, false);
+    assertThat(parts).map(part -> part.truncatedTables().size()).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE notes ALTER price TYPE numeric USING price / 100.0",
+        "DROP TABLE notes; CREATE TABLE notes (id int PRIMARY KEY, price int)",
+        "TRUNCATE notes; ALTER TABLE notes RENAME price TO cost"
+      })
+  void writesThatFitNoSingleSchemaFailUntilTheConsumerAcceptsCommitOrder(String ddl) {
+    beginCascadeAndUpdateKey();
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+    connection.query(ddl);
+    connection.query("INSERT INTO notes VALUES (6, 60)");
+    finishCascade();
+
+    assertThatThrownBy(() -> readChanges(1, openSlot(1)))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
+    joinsTransactions = false;
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactlyInAnyOrderElementsOf(appendChanges("INSERT notes 5", "INSERT notes 6"));
+  }
+
+  @Test
+  void transactionsAreNotJoinedIfOnlyTheTombstonesOfACascadeRemain() {
+    connection.query("BEGIN; DELETE FROM projects; COMMIT");
+    connection.query("UPDATE users SET id = 4");
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+
+    assertThat(readChanges(1, openSlot(1))).isEqualTo(appendChanges("INSERT notes 5"));
+    assertThat(readTransactions(1, openSlot(1))).endsWith(List.of("INSERT notes 5"));
+  }
+
+  @Test
+  void streamAdvancesWhileEachWaitOverlapsTheNext() {
+    SlotReader reader = openSlot(1);
+    var sentLsns = new ArrayList<Long>();
+    connection.query("SET cascade_wait = 0");
+    for (int id = 10; id < 40; id++) {
+      stallCascades(/* delayMillis= */ 50);
+      connection.query("DELETE FROM projects");
+      connection.query("UPDATE users SET id = " + id);
+      connection.query(
+          "INSERT INTO projects VALUES (%d, %1$d); INSERT INTO tasks VALUES (%1$d, %1$d)"
+              .formatted(id));
+      simulation.runFor(60);
+      sentLsns.add(runOnNode(1, _ -> reader.readTransactions(_ -> Promise.done())));
+    }
+    runOnNode(
+        1,
+        _ -> {
+          reader.confirmLsn(sentLsns.get(20));
+          return reader.close();
+        });
+
+    assertThat(sentLsns.getLast()).isGreaterThan(sentLsns.get(15));
+    assertThat(runOnNode(1, ReplicationSlots::listSlots).getFirst().position().lsn())
+        .isGreaterThan(sentLsns.get(5));
+    finishCascade();
+    assertThat(readChanges(2, openSlot(2)))
+        .doesNotHaveDuplicates()
+        .doesNotContain("INSERT projects 10")
+        .containsSubsequence("DELETE tasks 38", "DELETE projects 38", "INSERT projects 39");
+  }
+
+  @Test
+  void childrenPrecedeAnUpdatedKeyAcross700000Writes() {
+    cluster.killNode(1);
+    cluster.getMachine(1).setMemoryBudgetBytes(256 << 20);
+    cluster.startNode(1);
+    cluster.waitUntilReady();
+    connection.query(
+        "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events SELECT generate_series(1, 7000)");
+    beginCascadeAndUpdateKey();
+    for (int count = 0; count < 100; count++) {
+      connection.query("UPDATE events SET id = id + 7000");
+    }
+    finishCascade();
+
+    List<String> changes = readChanges(1, openSlot(1));
+    assertThat(changes).hasSize(707_004);
+    assertThat(changes.subList(7_000, 7_004)).isEqualTo(CASCADE_AND_UPDATE);
+    simulation.runFor(1_000);
+    assertThat(cluster.getMachine(1).getProcess().getDisk().listFiles("spill")).isEmpty();
+  }
+
+  @Test
+  void childrenPrecedeAnUpdatedKeyAcrossASlotThatWasAlreadyBeingCreated() {
+    createSlotAcrossCascade("other");
+    finishCascade();
+
+    assertThat(readTransactions(1, openSlot(1))).containsExactly(CASCADE_AND_UPDATE);
+  }
+
+  @Test
+  void snapshotOfATableCopyIsRefusedWithinAJoinedTransaction() {
+    assertThatThrownBy(() -> createSlotAcrossCascade("pg_1_sync_2_3"))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+    finishCascade();
+    connection.query("SELECT pg_create_logical_replication_slot('pg_1_sync_2_3', 'pgoutput')");
+    assertThat(readTransactions(1, openSlot(1))).containsExactly(CASCADE_AND_UPDATE);
+  }
+
+  /**
+   * Each row of the cascade is a direct child of its root, and the last ones reference the first.
+   */
+  @Test
+  void rowUnderANoActionKeyFollowsItsChildrenAfterItsRootWasReleased() {
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
+        CREATE TABLE marks (id int PRIMARY KEY, label_id int REFERENCES labels,
+          project_id int REFERENCES projects ON DELETE CASCADE)""");
+    connection.query(
+        """
+        DELETE FROM tasks; INSERT INTO labels SELECT generate_series(1, 40), 1;
+        INSERT INTO marks SELECT i, i, 1 FROM generate_series(1, 40) i""");
+    beginCascadeAndUpdateKey();
+    finishCascade();
+
+    List<String> changes = readChanges(1, openSlot(1));
+    for (int id = 1; id <= 40; id++) {
+      assertThat(changes).containsSubsequence("DELETE marks " + id, "DELETE labels " + id);
+    }
+  }
+
+  private void beginCascadeAndUpdateKey() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("UPDATE users SET id = 4");
+  }
+
+  /** The cascade begins after the creation, and continues for two seconds after its snapshot. */
+  private void createSlotAcrossCascade(String slotName) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.AcquireLogHold
+                ? 1_000
+                : 0);
+    SimulatedConnection creator = cluster.connect(2);
+    Promise<SqlResult> creation =
+        creator.execute(
+            "SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slotName));
+    simulation.runFor(500);
+    beginCascadeAndUpdateKey();
+    simulation.schedule(3_000, () -> simulation.setCallDelay(_ -> 0));
+    simulation.await(creation).requireSuccess();
+  }
+
+  private static List<String> appendChanges(String... changes) {
+    return Stream.concat(CASCADE_AND_UPDATE.stream(), Stream.of(changes)).toList();
+  }
+}
