@@ -40,7 +40,7 @@ public final class EarlyWrites {
     return writes.isEmpty();
   }
 
-  /** Appends {@code newWrites} to the buffer. After a failure, the statement must fail. */
+  /** Appends {@code newWrites} to the buffer. After a failure, the statement must fail or call the result of {@link #createCheckpoint}. */
   public Promise<Unit> bufferWrites(WriteScope scope, List<RowWrite> newWrites) {
     WriteBuffer buffer = scope.buffer();
     int startSize = buffer.getSize();
@@ -52,6 +52,16 @@ public final class EarlyWrites {
               changes.addAll(buffer.listChanges().subList(startSize, buffer.getSize()));
               return unit;
             });
+  }
+
+  /** Returns an action that forgets the writes that are added from now on. */
+  public Runnable createCheckpoint() {
+    int writeCount = writes.size();
+    int changeCount = changes.size();
+    return () -> {
+      writes.subList(writeCount, writes.size()).clear();
+      changes.subList(changeCount, changes.size()).clear();
+    };
   }
 
   List<RowWrite> getWrites() {

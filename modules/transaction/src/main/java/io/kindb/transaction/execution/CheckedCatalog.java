@@ -1,5 +1,15 @@
 package io.kindb.transaction.execution;
 
+import java.util.regex.Pattern;
+import java.util.function.Predicate;
+import io.kindb.catalog.CatalogObject;
+import io.kindb.catalog.Publication;
+import io.kindb.catalog.DatabaseLock;
+import io.kindb.catalog.Domain;
+import io.kindb.catalog.EnumType;
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.NamespaceEntry;
+import io.kindb.catalog.Role;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ForeignKey;
@@ -18,6 +28,16 @@ import java.util.stream.Collectors;
 
 /** The part of a catalog on which the actions, checks and commit of buffered writes depend. */
 final class CheckedCatalog {
+  /** Which roles, schemas, databases and types are compared. */
+  enum ObjectScope {
+    ALL,
+    /**
+     * Only the types that a function names. The body has resolved its names and checked its
+     * privileges, each nested statement does so by itself, and a table's definition has its types.
+     */
+    RUNNING_BODY
+  }
+
   private static final Codec<Catalog> CODEC = RecordCodec.create(Catalog.class);
 
   private CheckedCatalog() {}
@@ -25,18 +45,49 @@ final class CheckedCatalog {
   /**
    * Returns whether {@code later} has the same written and locked tables, the same descendants of
    * the written ones, the same ancestors of those, the same trigger functions of all these, and the
-   * same roles, privileges and other objects. Views and other functions concern only the body,
+   * same {@code objects}. Views and other functions concern only the body,
    * which has been planned.
    */
   static boolean isUnchanged(
-      Schema schema, Schema later, Set<Integer> writtenTableIds, Set<Integer> lockedRelationIds) {
+      Schema schema, Schema later, Set<Integer> writtenTableIds, Set<Integer> lockedRelationIds, ObjectScope objects) {
+    Predicate<CatalogObject> objectFilter =
+        object ->
+            switch (object) {
+              case View _ -> false;
+              case Role _, NamespaceEntry _, DatabaseEntry _ -> objects == ObjectScope.ALL;
+              case EnumType _, Domain _ ->
+                  objects == ObjectScope.ALL || isUsedByRoutine(schema.getCatalog(), object);
+              case Routine _, CopyMark _, DatabaseLock _, Publication _ -> true;
+            };
     return Arrays.equals(
-        CODEC.encode(selectPart(schema.getCatalog(), writtenTableIds, lockedRelationIds)),
-        CODEC.encode(selectPart(later.getCatalog(), writtenTableIds, lockedRelationIds)));
+        CODEC.encode(
+            selectPart(schema.getCatalog(), writtenTableIds, lockedRelationIds, objectFilter)),
+        CODEC.encode(
+            selectPart(later.getCatalog(), writtenTableIds, lockedRelationIds, objectFilter)));
+  }
+
+  /** Has false positives. A type that {@code catalog} lacks is unused. */
+  private static boolean isUsedByRoutine(Catalog catalog, CatalogObject type) {
+    Set<Integer> oids =
+        type instanceof EnumType definition
+            ? Set.of(type.id(), definition.getArrayTypeId())
+            : Set.of(type.id());
+    Pattern name =
+        Pattern.compile(
+            type.name().replace("\"", "\"\""), Pattern.LITERAL | Pattern.CASE_INSENSITIVE);
+    return catalog.objects().stream().anyMatch(object -> object.id() == type.id())
+        && catalog.objects().stream()
+            .anyMatch(
+                object ->
+                    object instanceof Routine routine
+                        && (name.matcher(routine.body()).find()
+                            || oids.contains(routine.returnTypeOid())
+                            || routine.parameters().stream()
+                                .anyMatch(parameter -> oids.contains(parameter.typeOid()))));
   }
 
   private static Catalog selectPart(
-      Catalog catalog, Set<Integer> writtenTableIds, Set<Integer> lockedRelationIds) {
+      Catalog catalog, Set<Integer> writtenTableIds, Set<Integer> lockedRelationIds, Predicate<CatalogObject> objectFilter) {
     var tableIds = new HashSet<>(writtenTableIds);
     addReachableTables(catalog, ForeignKey::parentTableId, ForeignKey::childTableId, tableIds);
     addReachableTables(catalog, ForeignKey::childTableId, ForeignKey::parentTableId, tableIds);
@@ -62,7 +113,7 @@ final class CheckedCatalog {
                     object ->
                         object instanceof Routine routine
                             ? routineIds.contains(routine.id())
-                            : !(object instanceof View))
+                            : objectFilter.test(object))
                 .toList()));
   }
 

@@ -1,5 +1,9 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.kvclient.LockTarget;
+import java.util.function.Function;
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.RetryException;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +34,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The nested statements of one {@link StatementAttempt}, and its writes that precede them. */
 final class StatementNesting implements NestedStatements {
+  /** The failures of a check that neither its writes nor its catalog version have caused. */
+  private static final Set<Reason> TRANSIENT_REASONS =
+      Set.of(
+          Reason.ROW_LOCKED,
+          Reason.CHECK_CONFLICT,
+          Reason.CASCADE_RUNNING,
+          Reason.EXPANSION_REQUIRED,
+          Reason.PARTITION_BEHIND,
+          Reason.OVERLOADED);
+
   private final StatementAttempt attempt;
   private final TransactionState state;
 
@@ -76,7 +90,8 @@ final class StatementNesting implements NestedStatements {
     if (undo != null) {
       attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
     }
-    return earlyWrites.isEmpty() ? Promise.done() : bufferLastWrites();
+    // A repetition of the attempt's own checks would undo the nested statements.
+    return earlyWrites.isEmpty() && (undo == null || !repeatsChecksInPlace()) ? Promise.done() : bufferLastWrites();
   }
 
   @Override
@@ -225,15 +240,12 @@ final class StatementNesting implements NestedStatements {
               beginChanges();
               attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
               WriteSet.Buffered writes = attempt.getWrites().takeUnbufferedWrites();
-              var write = new WriteAttempt(attempt, CompletionMode.IN_BLOCK, attempt.schema);
-              return Promise.start(() -> writer.apply(write, writes))
-                  .andFinally(write::finish)
+              var retries = new RetryWait(state, attempt.settings.lockSettings());
+              return Promise.repeatWhile(
+                      () -> runWriteAttempt(write -> writer.apply(write, writes), retries))
                   .recover(StatementNesting::wrapFailure)
                   .map(
                       unit -> {
-                        if (write.isVersionConfirmed()) {
-                          attempt.getKeyReader().recordConfirmation();
-                        }
                         state.retainLocks();
                         if (!writes.isEmpty()) {
                           updateWriteCheck();
@@ -241,6 +253,49 @@ final class StatementNesting implements NestedStatements {
                         return unit;
                       });
             });
+  }
+
+  /** Yields whether another attempt must follow. */
+  private Promise<Boolean> runWriteAttempt(
+      Function<WriteAttempt, Promise<Unit>> writer, RetryWait retries) {
+    attempt.checkRunning();
+    var write = new WriteAttempt(attempt, CompletionMode.IN_BLOCK, attempt.schema);
+    long lockMark = state.getLockMark();
+    Runnable earlyRollback = earlyWrites.createCheckpoint();
+    return Promise.start(() -> writer.apply(write))
+        .handle(
+            _ -> {
+              write.finish();
+              if (write.isVersionConfirmed()) {
+                attempt.getKeyReader().recordConfirmation();
+              }
+              return Promise.of(false);
+            },
+            failure -> {
+              if (!(failure instanceof RetryException retry
+                  && TRANSIENT_REASONS.contains(retry.getReason())
+                  && repeatsChecksInPlace())) {
+                write.finish();
+                return Promise.failed(failure);
+              }
+              write.undoWrites();
+              write.finish();
+              earlyRollback.run();
+              LockTarget busyTarget = retry.findLockTarget();
+              return state
+                  .releaseStatementLocks(lockMark)
+                  .then(
+                      _ ->
+                          busyTarget == null
+                              ? retries.awaitRetry(retry, attempt.schema)
+                              : write.awaitLock(busyTarget))
+                  .map(_ -> true);
+            });
+  }
+
+  /** A COPY cannot run again. Its inserts have no referential action, so their checks can. */
+  private boolean repeatsChecksInPlace() {
+    return attempt.isRetryDisabled() && attempt.getWrites().hasOnlyInserts();
   }
 
   private static Promise<Unit> wrapFailure(RuntimeException failure) {

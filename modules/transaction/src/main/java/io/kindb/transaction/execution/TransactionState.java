@@ -428,6 +428,11 @@ public final class TransactionState {
   /** As above. {@code deletedTableIds} count as written before their deletes are buffered. */
   AttemptFence createFence(
       Schema schema, Set<Integer> otherTableIds, Set<Integer> deletedTableIds) {
+    return createFence(schema, otherTableIds, deletedTableIds, CheckedCatalog.ObjectScope.ALL);
+  }
+
+  private AttemptFence createFence(
+      Schema schema, Set<Integer> otherTableIds, Set<Integer> deletedTableIds, CheckedCatalog.ObjectScope objects) {
     if (!transactionSchema.followsLatestVersion()) {
       return new AttemptFence(gateway, schema);
     }
@@ -440,7 +445,7 @@ public final class TransactionState {
               lockedIds.addAll(locks == null ? Set.of() : locks.listRelationIds());
               var writtenIds = new HashSet<>(deletedTableIds);
               writtenIds.addAll(buffer.listChangedTableIds());
-              return CheckedCatalog.isUnchanged(schema, later, writtenIds, lockedIds);
+              return CheckedCatalog.isUnchanged(schema, later, writtenIds, lockedIds, objects);
             });
     if (isConfirmedByCaller(schema.getVersion())) {
       fence.recordConfirmation();
@@ -487,7 +492,13 @@ public final class TransactionState {
    * DDL.
    */
   WriteScope createCheckScope(Schema schema, Runnable cancellationCheck) {
-    return createWriteScope(schema, createFence(schema, Set.of()), cancellationCheck);
+    return createCheckScope(schema, CheckedCatalog.ObjectScope.ALL, cancellationCheck);
+  }
+
+  WriteScope createCheckScope(
+      Schema schema, CheckedCatalog.ObjectScope objects, Runnable cancellationCheck) {
+    return createWriteScope(
+        schema, createFence(schema, Set.of(), Set.of(), objects), cancellationCheck);
   }
 
   /** As above, for ON CONFLICT, which reads the ancestors of {@code table} before it is written. */

@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Row;
@@ -70,7 +71,7 @@ final class WriteAttempt {
     this.kind = kind;
     settings = body.settings;
     bodyKeys = body.getKeyReader();
-    scope = state.createCheckScope(schema, state.createCancellationCheck(settings.cancellation()));
+    scope = state.createCheckScope(schema, body.isRetryDisabled() && !kind.commits() ? CheckedCatalog.ObjectScope.RUNNING_BODY : CheckedCatalog.ObjectScope.ALL, state.createCancellationCheck(settings.cancellation()));
   }
 
   /** With {@code isOptimistic}, the checks assume whatever a commit condition can verify. */
@@ -258,6 +259,19 @@ final class WriteAttempt {
   /** Returns whether the check skipped reads that could have found an earlier violation. */
   boolean wasOptimistic() {
     return !committed && checker != null && checker.isOptimistic();
+  }
+
+  /** Waits until {@code target}, which has failed this attempt's checks, is free. */
+  Promise<Unit> awaitLock(LockTarget target) {
+    long lockMark = state.getLockMark();
+    return scope
+        .locks()
+        .acquireLocks(List.of(target), OnConflict.WAIT)
+        .then(
+            _ -> {
+              state.recordAwaitedRow(target.key());
+              return state.releaseStatementLocks(lockMark);
+            });
   }
 
   /** Lets expansions change the buffer again. */
