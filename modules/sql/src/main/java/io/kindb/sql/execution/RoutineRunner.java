@@ -1,5 +1,7 @@
 package io.kindb.sql.execution;
 
+import java.util.function.Supplier;
+import io.kindb.runtime.Unit;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.TableSchema;
@@ -62,6 +64,12 @@ public interface RoutineRunner {
 
   /** Yields the change as the trigger leaves it, or nothing if the trigger has returned NULL. */
   Promise<Optional<Firing>> fireTrigger(Frame frame, Firing firing, Trigger trigger);
+
+  /**
+   * Runs {@code firings}, which fires AFTER triggers one at a time. Their inserts may be written
+   * together, at the latest before the result.
+   */
+  Promise<Unit> runWithInsertBatch(Frame frame, Supplier<Promise<Unit>> firings);
 
   /** Yields whether the WHEN condition of {@code trigger}, which must have one, holds now. */
   Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger);

@@ -127,7 +127,9 @@ final class StatementRoutines {
         .then(
             _ -> {
               var projection = new WriteProjection(frame.getNestedStatements(), afterFirings);
-              return Batches.forEachSerially(afterFirings, firing -> fireAfter(firing, projection));
+              Supplier<Promise<Unit>> firings =
+                  () -> Batches.forEachSerially(afterFirings, firing -> fireAfter(firing, projection));
+              return afterFirings.size() > 1 ? runner.runWithInsertBatch(frame, firings) : firings.get();
             });
   }
 

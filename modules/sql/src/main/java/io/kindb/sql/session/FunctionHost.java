@@ -1,5 +1,9 @@
 package io.kindb.sql.session;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import io.kindb.sql.execution.StatementExecution;
+import io.kindb.sql.execution.InsertTemplate;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Routine;
@@ -34,11 +38,18 @@ final class FunctionHost extends RoutineHost {
   /** A statement costs about as much as this many rows. */
   private static final int ROWS_PER_STATEMENT = 4;
 
+  private static final Result ONE_INSERTED_ROW = new Result(null, List.of(), 1, true);
+
+  private record BatchMembership(InsertBatch batch, Routine routine) {}
+
   private final RoutineCalls caller;
   private final Frame frame;
   private final boolean isVolatile;
 
   private final RoutineEffects effects;
+
+  /** Null after a savepoint, since a handler must catch the errors of its own statements. */
+  private @Nullable BatchMembership membership;
 
   FunctionHost(RoutineCalls caller, Frame frame, boolean isVolatile, RoutineEffects effects) {
 
@@ -47,6 +58,11 @@ final class FunctionHost extends RoutineHost {
     this.frame = frame;
     this.isVolatile = isVolatile;
     this.effects = effects;
+  }
+
+  /** Lets this call of {@code routine}, an AFTER trigger, add its inserts to {@code batch}. */
+  void joinBatch(InsertBatch batch, Routine routine) {
+    membership = new BatchMembership(batch, routine);
   }
 
   /**
@@ -87,6 +103,36 @@ final class FunctionHost extends RoutineHost {
       throw SqlException.createUnsupported(
           "a write that a non-volatile function reaches through EXECUTE");
     }
+    BatchMembership member = membership;
+    if (member == null || InsertBatch.isIndependent(plan)) {
+      return runBoundPlan(statement, variables, bound, request);
+    }
+    InsertTemplate template = member.batch.findTemplate(plan);
+    return template == null
+        ? member.batch.writeRows().then(_ -> runBoundPlan(statement, variables, bound, request))
+        : member
+            .batch
+            .beginRow(plan, template, member.routine)
+            .then(_ -> computeRow(template, bound))
+            .then(member.batch::addRow)
+            .map(_ -> ONE_INSERTED_ROW);
+  }
+
+  private Promise<@Nullable Object[]> computeRow(
+      InsertTemplate template, EmbeddedStatement.BoundPlan bound) {
+    session.state.checkAccess(bound.plan());
+    StatementExecution execution = createExecution(bound, frame.getRowAccess());
+    return Promise.start(() -> template.computeRow(execution.getRootFrame()))
+        .andFinally(() -> closeExecution(execution));
+  }
+
+  private Promise<Result> runBoundPlan(
+      EmbeddedStatement statement,
+      VariableScope variables,
+      EmbeddedStatement.BoundPlan bound,
+      RowRequest request) {
+    RowAccess rows = frame.getRowAccess();
+    Plan plan = bound.plan();
     if (!needsOwnSnapshot(plan)) {
       session.state.checkAccess(plan);
       return runPlan(bound, rows, request);
@@ -127,6 +173,11 @@ final class FunctionHost extends RoutineHost {
   /** Only a function that may write needs more than its settings restored. */
   @Override
   public Promise<NestedStatements.Savepoint> createSavepoint() {
+    BatchMembership member = membership;
+    if (member != null) {
+      membership = null;
+      return member.batch.writeRows().then(_ -> createSavepoint());
+    }
     SessionSettings.State settings = session.state.getSettings().getState();
     NestedStatements nested = frame.getRowAccess().findNestedStatements();
     Promise<Optional<NestedStatements.Savepoint>> created =

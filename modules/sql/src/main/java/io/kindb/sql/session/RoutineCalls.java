@@ -49,6 +49,9 @@ final class RoutineCalls implements RoutineRunner {
   private final RoutineUse use;
   private final boolean allowsConcurrentCalls;
 
+  /** Not null during {@link #runWithInsertBatch}. */
+  private @Nullable InsertBatch insertBatch;
+
   /** Creates the runner of an outermost plan. */
   RoutineCalls(SessionRoutines session, Cancellation cancellation, Plan plan) {
     this(
@@ -115,7 +118,23 @@ final class RoutineCalls implements RoutineRunner {
   public Promise<Optional<Firing>> fireTrigger(Frame frame, Firing firing, Trigger trigger) {
     Routine routine = Routine.getRoutine(frame.getCatalog(), trigger.routineId());
     return runCall(
-        frame, routine, host -> session.getPrograms().fireTrigger(firing, trigger, routine, host));
+        frame,
+        routine,
+        host -> {
+          if (insertBatch != null) {
+            host.joinBatch(insertBatch, routine);
+          }
+          return session.getPrograms().fireTrigger(firing, trigger, routine, host);
+        });
+  }
+
+  @Override
+  public Promise<Unit> runWithInsertBatch(Frame frame, Supplier<Promise<Unit>> firings) {
+    var batch = new InsertBatch(this, frame);
+    insertBatch = batch;
+    return Promise.start(firings)
+        .handle(_ -> batch.writeRows(), batch::handleFailure)
+        .andFinally(() -> insertBatch = null);
   }
 
   @Override
@@ -202,7 +221,7 @@ final class RoutineCalls implements RoutineRunner {
             });
   }
 
-  private static RuntimeException addContext(
+  static RuntimeException addContext(
       RuntimeException failure, Routine routine, Catalog catalog) {
     return failure instanceof SqlException error
             && !error.getFields().containsKey(SqlException.Field.CONTEXT)

@@ -86,8 +86,7 @@ abstract class RoutineHost implements StatementHost {
         session.engine.getPlanner(), getInputs().getNameScope(), schemaSupplier, variables);
   }
 
-  final Promise<Result> runPlan(
-      EmbeddedStatement.BoundPlan bound, RowAccess rows, RowRequest request) {
+  final StatementExecution createExecution(EmbeddedStatement.BoundPlan bound, RowAccess rows) {
     Plan plan = bound.plan();
     StatementExecution execution =
         PlanRun.createExecution(
@@ -102,6 +101,18 @@ abstract class RoutineHost implements StatementHost {
                 null,
                 plan.routines() == null ? null : createCalls(plan)));
     execution.setInputs(getInputs());
+    return execution;
+  }
+
+  final void closeExecution(StatementExecution execution) {
+    execution.close();
+    recordWork(execution.getIterationWork());
+  }
+
+  final Promise<Result> runPlan(
+      EmbeddedStatement.BoundPlan bound, RowAccess rows, RowRequest request) {
+    Plan plan = bound.plan();
+    StatementExecution execution = createExecution(bound, rows);
     Frame frame = execution.getRootFrame();
     boolean isQuery =
         plan.command() == Command.SELECT || plan.command() == Command.SELECT_FOR_UPDATE;
@@ -123,11 +134,7 @@ abstract class RoutineHost implements StatementHost {
                   });
             })
         .then(_ -> execution.finishWrites())
-        .andFinally(
-            () -> {
-              execution.close();
-              recordWork(execution.getIterationWork());
-            })
+        .andFinally(() -> closeExecution(execution))
         .map(_ -> new Result(plan.columns(), keptRows, rowCount[0], isModification));
   }
 
