@@ -74,7 +74,6 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a derived table evaluates the scalar subquery of an unused column")
   void skipsTheSubqueryOfAnUnusedColumn() {
     client.executeQuery(
         "CREATE TABLE tasks (id int PRIMARY KEY); INSERT INTO tasks VALUES (1), (2)");
@@ -105,7 +104,6 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("type names are resolved without the tables, which gives 42704")
   void reportsTheRowTypeOfATableAsUnsupported() {
     client.executeQuery("CREATE TABLE tasks (id int PRIMARY KEY)");
 

@@ -683,12 +683,59 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("portals and cursors have separate namespaces")
   void fetchReadsAPortal() {
     suspendPortal("SELECT id FROM t ORDER BY id");
 
     assertThatCode(() -> client.executeQuery("FETCH 1 FROM \"cursor\"")).doesNotThrowAnyException();
     assertThat(client.rows).containsExactly(List.of("2"));
+  }
+
+  @Test
+  void fetchAndExecuteShareThePositionOfALockingPortal() {
+    suspendPortal("SELECT id FROM t ORDER BY id FOR UPDATE");
+    client.executeQuery("MOVE 1 FROM \"cursor\"");
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(1);
+    assertThat(fetchIds("cursor", 0)).containsExactly("3");
+    assertThat(client.executeQuery("FETCH ALL FROM \"cursor\"")).isEmpty();
+    client.executeQuery("CLOSE \"cursor\"");
+    assertFails(SqlState.INVALID_CURSOR_NAME, () -> fetchIds("cursor", 0));
+  }
+
+  @Test
+  void executeReadsADeclaredCursor() {
+    client.executeQuery("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id");
+
+    assertThat(fetchIds("c", 1)).containsExactly("1");
+    assertThat(client.queryValue("FETCH 1 FROM c")).isEqualTo("2");
+    assertThat(fetchIds("c", 0)).containsExactly("3");
+    session.closePortal("c");
+    assertFails(SqlState.INVALID_CURSOR_NAME, () -> client.executeQuery("FETCH c"));
+  }
+
+  @Test
+  void portalAndCursorCannotShareAName() {
+    suspendPortal("SELECT id FROM t");
+    client.executeQuery("DECLARE c CURSOR FOR SELECT 1; SAVEPOINT s");
+
+    assertFails(SqlState.DUPLICATE_CURSOR, () -> bindPortal("c", "lock"));
+    client.executeQuery("ROLLBACK TO s");
+    assertFails(
+        SqlState.DUPLICATE_CURSOR,
+        () -> client.executeQuery("DECLARE \"cursor\" CURSOR FOR SELECT 1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id + 0 / (3 - id) FROM (SELECT id FROM t ORDER BY id LIMIT 9) s",
+        "SELECT g FROM generate_series(1, 5) g WHERE 9 / (3 - g) > 0"
+      })
+  void errorFollowsTheRowsThatPrecedeIt(String query) {
+    suspendPortal(query);
+
+    assertThat(fetchIds("cursor", 1)).containsExactly("2");
+    assertFails(SqlState.DIVISION_BY_ZERO, () -> fetchIds("cursor", 1));
   }
 
   private void suspendPortal(String sql) {

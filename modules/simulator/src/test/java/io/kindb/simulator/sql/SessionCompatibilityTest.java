@@ -78,7 +78,6 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a portal computes its rows in batches, and an error discards the batch")
   void rowLimitPostponesTheErrorOfALaterRow() {
     assertThatCode(() -> executeWithLimit("SELECT 1 / (3 - g) FROM generate_series(1, 5) g", 1))
         .doesNotThrowAnyException();
@@ -234,12 +233,21 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"ALTER TABLE t ADD CHECK (%s > 0)", "CREATE INDEX ON t ((%s))"})
-  @ExpectedFailure("the stored text of an expression has parentheses around each operator")
   void storesAChainOf120Operators(String template) {
     client.executeQuery("CREATE TABLE t (a int)");
     String sql = template.formatted("a" + " + a".repeat(120));
 
     assertThatCode(() -> client.executeQuery(sql)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void storedChainKeepsItsAssociation() {
+    client.executeQuery(
+        "CREATE TABLE t (a int, b int GENERATED ALWAYS AS ((a%s) * 2 - (a - 1)) STORED)"
+            .formatted(" - a * 2 + -1".repeat(60)));
+    client.executeQuery("ALTER TABLE t RENAME a TO c");
+
+    assertThat(client.queryValue("INSERT INTO t VALUES (3) RETURNING b")).isEqualTo("-836");
   }
 
   @Test

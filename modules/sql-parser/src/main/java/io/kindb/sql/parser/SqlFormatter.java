@@ -1,5 +1,6 @@
 package io.kindb.sql.parser;
 
+import java.util.ArrayDeque;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.STRING;
 
@@ -52,6 +53,15 @@ import org.jspecify.annotations.Nullable;
 public final class SqlFormatter {
   private static final String SUBQUERY_PLACEHOLDER = "(SubPlan)";
 
+  /** A longer chain of one of {@link #LEFT_ASSOCIATIVE_LEVELS} has one pair of parentheses. */
+  private static final int MAX_NESTED_OPERATOR_COUNT = 32;
+
+  private static final List<Set<String>> LEFT_ASSOCIATIVE_LEVELS =
+      List.of(
+          Set.of("+", "-"),
+          Set.of("*", "/", "%"),
+          Set.of("||", "->", "->>", "&", "|", "#", "&&", "<<", ">>"));
+
   /** The functions that SQL spells without parentheses. */
   private static final Set<String> KEYWORD_FUNCTIONS =
       Set.of(
@@ -97,7 +107,38 @@ public final class SqlFormatter {
   }
 
   String formatNode(Expression expression) {
-    return switch (substitution.apply(expression)) {
+    return formatSubstituted(substitution.apply(expression));
+  }
+
+  /** A parenthesis for each operator of a long chain would exceed the parser's nesting limit. */
+  private String formatChain(BinaryOperation last) {
+    var operations = new ArrayDeque<BinaryOperation>();
+    Expression first = last;
+    while (first instanceof BinaryOperation operation && sharesPrecedence(operation, last)) {
+      operations.push(operation);
+      first = substitution.apply(operation.left());
+    }
+    var text = new StringBuilder(formatSubstituted(first));
+    boolean isNested = operations.size() <= MAX_NESTED_OPERATOR_COUNT;
+    String closing = "";
+    for (BinaryOperation operation : operations) {
+      text.append(closing).append(' ').append(operation.operator());
+      text.append(' ').append(formatNode(operation.right()));
+      closing = isNested ? ")" : "";
+    }
+    return "(".repeat(isNested ? operations.size() : 1) + text + ")";
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A chain always has its last operation.
+  private static boolean sharesPrecedence(BinaryOperation operation, BinaryOperation last) {
+    return operation == last
+        || LEFT_ASSOCIATIVE_LEVELS.stream()
+            .anyMatch(
+                level -> level.contains(operation.operator()) && level.contains(last.operator()));
+  }
+
+  private String formatSubstituted(Expression expression) {
+    return switch (expression) {
       case Literal literal -> formatLiteral(literal);
       case Parameter(int number) -> "$" + number;
       case ColumnReference column ->
@@ -105,8 +146,7 @@ public final class SqlFormatter {
       case Star star -> formatQualifier(star.table()) + "*";
       case Default _ -> "DEFAULT";
       case UnaryOperation unary -> joinParts(unary.operator(), formatNode(unary.operand()));
-      case BinaryOperation binary ->
-          joinParts(formatNode(binary.left()), binary.operator(), formatNode(binary.right()));
+      case BinaryOperation binary -> formatChain(binary);
       case And and -> joinParts(formatList(and.operands(), " AND "));
       case Or or -> joinParts(formatList(or.operands(), " OR "));
       case Not not -> joinParts("NOT", formatNode(not.operand()));

@@ -202,11 +202,22 @@ final class ClauseBinder {
   private @Nullable BoundExpression bindDomainCast(Expression.Cast cast) {
     Domain domain = findDomain(cast.type());
     if (domain == null) {
+      rejectRowType(cast.type());
       return null;
     }
     var baseCast =
         new Expression.Cast(cast.operand(), ModifiedType.of(domain.baseType()).toTypeName());
     return binder.getCoercer().testDomain(binder.bind(baseCast), domain);
+  }
+
+  private void rejectRowType(TypeName name) {
+    if (!ModifiedType.isTypeName(name.name())
+        && UserTypes.findType(getContext().getCatalog(), name.name()) == null
+        && getContext().getCatalog().tables().stream()
+            .anyMatch(table -> table.name().equals(name.name()))) {
+      throw SqlException.createUnsupported(
+          "a cast to the row type of table \"%s\"".formatted(name.name()));
+    }
   }
 
   private @Nullable Domain findDomain(TypeName name) {

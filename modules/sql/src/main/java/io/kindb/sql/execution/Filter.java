@@ -27,40 +27,21 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
     RowSource source =
         RowWindow.splitForCalls(
             frame, List.of(predicate), input.openMeasuredExpecting(frame, rowLimit));
-    if (rowLimit == NO_LIMIT) {
+    if (rowLimit == NO_LIMIT && !frame.getExecution().postponesErrors()) {
       return source.mapBatches(batch -> filterBatch(frame, batch, predicate));
     }
     // A row beyond the limit must take no advisory lock, draw from no sequence and raise no error.
+    RowWindow.BatchMapper mapper = rows -> filterBatch(frame, rows, predicate).map(kept -> RowSource.ofBatch(Promise.of(kept)));
     return source.flatMapBatches(
         batch ->
             frame.hasSideEffects(predicate)
-                ? filterEachRow(frame, batch)
-                : filterUntilError(frame, batch));
+                ? RowWindow.mapEachRow(batch, mapper)
+                : RowWindow.mapUntilError(batch, mapper));
   }
 
-  static boolean isDataException(RuntimeException failure) {
+  public static boolean isDataException(RuntimeException failure) {
     return failure instanceof SqlException error
         && error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS);
-  }
-
-  private RowSource filterEachRow(Frame frame, List<@Nullable Object[]> batch) {
-    return new RowWindow(1, false)
-        .processRows(batch, rows -> RowSource.ofBatch(filterBatch(frame, rows, predicate)));
-  }
-
-  /** Yields the rows before the one that raises a data exception, and fails only after them. */
-  private RowSource filterUntilError(Frame frame, List<@Nullable Object[]> batch) {
-    Promise<RowSource> rows =
-        Promise.start(() -> filterBatch(frame, batch, predicate))
-            .map(kept -> RowSource.ofBatch(Promise.of(kept)))
-            .recover(
-                failure ->
-                    isDataException(failure)
-                        ? Promise.of(filterEachRow(frame, batch))
-                        : Promise.failed(failure));
-    var sources = List.of(rows.map(Optional::of)).iterator();
-    return new ConcatenatedSource(
-        () -> sources.hasNext() ? sources.next() : Promise.of(Optional.empty()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
@@ -64,10 +65,15 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
   }
 
   private RowSource computeRows(Frame frame, List<@Nullable Object[]> rows) {
-    return RowSource.defer(
-        frame
-            .<@Nullable Object[]>evaluateRows(rows, row -> frame.evaluateAll(expressions, row))
-            .map(frame::holdComputedBatch));
+    return frame.getExecution().postponesErrors()
+        ? RowWindow.mapUntilError(rows, part -> computeBatch(frame, part))
+        : RowSource.defer(computeBatch(frame, rows));
+  }
+
+  private Promise<RowSource> computeBatch(Frame frame, List<@Nullable Object[]> rows) {
+    return frame
+        .<@Nullable Object[]>evaluateRows(rows, row -> frame.evaluateAll(expressions, row))
+        .map(frame::holdComputedBatch);
   }
 
   @Override

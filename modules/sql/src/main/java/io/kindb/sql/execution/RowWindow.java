@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * small one memory, so an adaptive window doubles while its output is small, and halves otherwise.
  */
 final class RowWindow {
+  interface BatchMapper {
+    Promise<RowSource> mapBatch(List<@Nullable Object[]> rows);
+  }
+
   static final int MAX_ROW_COUNT = 1024;
 
   static final long TARGET_BYTES = 1 << 20;
@@ -74,6 +78,25 @@ final class RowWindow {
     var window = new RowWindow(maxRowCount, false);
     return source.flatMapBatches(
         batch -> window.processRows(batch, rows -> RowSource.ofBatch(Promise.of(rows))));
+  }
+
+  static RowSource mapEachRow(List<@Nullable Object[]> batch, BatchMapper mapper) {
+    return new RowWindow(1, false)
+        .processRows(batch, rows -> RowSource.defer(mapper.mapBatch(rows)));
+  }
+
+  /** Yields the results before the row that raises a data exception, and fails only after them. */
+  static RowSource mapUntilError(List<@Nullable Object[]> batch, BatchMapper mapper) {
+    Promise<RowSource> rows =
+        Promise.start(() -> mapper.mapBatch(batch))
+            .recover(
+                failure ->
+                    Filter.isDataException(failure)
+                        ? Promise.of(mapEachRow(batch, mapper))
+                        : Promise.failed(failure));
+    var sources = List.of(rows.map(Optional::of)).iterator();
+    return new ConcatenatedSource(
+        () -> sources.hasNext() ? sources.next() : Promise.of(Optional.empty()));
   }
 
   private @Nullable Object[] measureRow(@Nullable Object[] row) {

@@ -51,6 +51,7 @@ public final class StatementExecution {
   private @Nullable LockRows soleReader;
   private boolean locksSubqueriesOnDemand;
   private boolean hasCombinedWrites;
+  private boolean postponesErrors;
   private Runnable lockListener = () -> {};
   private long iterationWork;
   private @Nullable Promise<Unit> nextIteration;
@@ -102,6 +103,18 @@ public final class StatementExecution {
   /** Makes a locking subquery run only for a row that is read. */
   public void setLocksSubqueriesOnDemand(boolean locksSubqueriesOnDemand) {
     this.locksSubqueriesOnDemand = locksSubqueriesOnDemand;
+  }
+
+  /**
+   * Makes filters and projections yield the rows before one that raises a data exception. They then
+   * evaluate some rows twice, so the plan must have no effects.
+   */
+  public void setPostponesErrors(boolean postponesErrors) {
+    this.postponesErrors = postponesErrors;
+  }
+
+  boolean postponesErrors() {
+    return postponesErrors;
   }
 
   public boolean locksSubqueriesOnDemand() {

@@ -218,6 +218,9 @@ final class ClientSession implements Session {
           if (statementName.isEmpty()) {
             objects.recordUnnamedStatementUse();
           }
+          if (isCursor(portalName)) {
+            throw SessionCursors.createDuplicateError(portalName);
+          }
           var portal =
               new Portal(portalName, statement, parameters, resultFormats, state.getNameScope());
           portal.setSavepointNumber(block.getLastSavepointNumber());
@@ -265,19 +268,46 @@ final class ClientSession implements Session {
   private PreparedStatement getStatement(String statementName) {
     PreparedStatement statement = objects.getStatement(statementName);
     String cursorName = statement.getProperties().fetchedCursorName();
-    return cursorName != null
-        ? statement.withColumns(state.getCursors().findColumns(cursorName))
-        : statement;
+    if (cursorName == null) {
+      return statement;
+    }
+    Portal portal = objects.findPortal(cursorName);
+    return statement.withColumns(
+        portal == null ? state.getCursors().findColumns(cursorName) : portal.describe().columns());
+  }
+
+  private boolean isCursor(String name) {
+    return !name.isEmpty() && state.getCursors().findColumns(name) != null;
   }
 
   @Override
   public Promise<Boolean> execute(String portalName, int rowLimit, boolean syncFollows) {
+    if (isCursor(portalName)) {
+      var interruption = new Interruption();
+      return runAfterBoundQueries(
+          null, interruption, () -> executeCursor(portalName, rowLimit, interruption));
+    }
     return Promise.start(
         () -> {
           Portal portal = abortOnFailure(() -> getRunnablePortal(portalName));
           return runAfterBoundQueries(
               portal, portal.getInterruption(), () -> executePortal(portal, rowLimit, syncFollows));
         });
+  }
+
+  private Promise<Boolean> executeCursor(String name, int rowLimit, Interruption interruption) {
+    dispatcher.checkNotFailed();
+    var sender =
+        new ResultSender(state, state.getCursors().executeCursor(name, rowLimit, interruption));
+    return sender
+        .sendRows(rowLimit)
+        .map(
+            rowsRemain -> {
+              if (!rowsRemain) {
+                sender.completeCommand();
+              }
+              return rowsRemain;
+            });
   }
 
   /** A refusal here leaves the portal intact, for use after ROLLBACK TO SAVEPOINT. */
@@ -459,6 +489,9 @@ final class ClientSession implements Session {
 
   @Override
   public void closePortal(String portalName) {
+    if (isCursor(portalName)) {
+      state.getCursors().closeCursor(portalName);
+    }
     objects.closePortal(portalName);
     state.getResultMemory().updateSize(0);
   }

@@ -82,6 +82,11 @@ final class Cursor {
             .then(_ -> readRows(end, caller));
   }
 
+  RowSource fetchNextRows(long rowCount, Interruption caller) {
+    long end = position + Math.min(rowCount, Long.MAX_VALUE - position);
+    return () -> readRows(end, caller);
+  }
+
   Promise<Unit> packFinishedRows() {
     return source.packFinishedRows();
   }

@@ -118,7 +118,7 @@ final class NamedObjects {
   void addPortal(Portal portal) {
     String name = portal.getName();
     if (!name.isEmpty() && findPortalIndex(name) >= 0) {
-      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+      throw SessionCursors.createDuplicateError(name);
     }
     closePortal(name);
     checkCount(portals.size(), MAX_PORTAL_COUNT, "portals");
@@ -132,6 +132,11 @@ final class NamedObjects {
           SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
     }
     return portals.get(index);
+  }
+
+  @Nullable Portal findPortal(String name) {
+    int index = findPortalIndex(name);
+    return index < 0 ? null : portals.get(index);
   }
 
   private int findPortalIndex(String name) {

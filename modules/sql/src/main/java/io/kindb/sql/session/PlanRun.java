@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.execution.Filter;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.HeapSizes;
@@ -84,6 +85,11 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   private @Nullable CachedPlan cachedPlan;
   private boolean hasSideEffects;
+  private boolean mayStopEarly;
+
+  /** Whether the reader gets the rows that precede a data exception before it gets the exception. */
+  private boolean postponesErrors;
+
   private List<@Nullable Object[]> buffer = List.of();
   private long bufferedBytes;
   private long lastBatchBytes;
@@ -110,6 +116,12 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
         state
             .getBlock()
             .executeStatement(state.createStatementSettings(interruption.getCancellation()), this));
+  }
+
+  /** As {@link #start}, for a portal whose client may not ask for all rows. */
+  Promise<StatementResult> startWithRowLimit() {
+    mayStopEarly = true;
+    return start();
   }
 
   /** Must follow the result of {@link #start}. */
@@ -141,7 +153,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
           if (!(failure instanceof BlockRequiredException)) {
             state.getRoutines().sendNotices();
           }
-          if (failure != null && !result.isDone()) {
+          postponesErrors &= failure != null && Filter.isDataException(failure) && !buffer.isEmpty();
+          if (failure != null && !result.isDone() && !postponesErrors) {
             // A client repeats the statement after 40001, and would then hold each lock twice.
             checkpoint.releaseAdvisoryLocks(
                 /* includesSessionLevel= */ failure instanceof SqlException error
@@ -281,6 +294,14 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             && !state.getBlock().isAutocommit()
             && plan.copyFormat() == null
             && !plan.needsBlock();
+    postponesErrors =
+        mayStopEarly
+            && plan.command() == Command.SELECT
+            && plan.copyFormat() == null
+            && plan.routines() == null
+            && !plan.hasSideEffects()
+            && !plan.changesSettings();
+    execution.setPostponesErrors(postponesErrors);
     LockRows locking = hasRowLimit ? LockRows.findOutermost(plan.root()) : null;
     execution.setLocksSubqueriesOnDemand(hasRowLimit && plan.canLockSubqueriesOnDemand());
     boolean callsOnDemand =
@@ -430,7 +451,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   @Override
   public Promise<List<@Nullable Object[]>> readBatch() {
     if (finished.isDone()) {
-      return finished.map(_ -> takeLastRows());
+      return postponesErrors && !buffer.isEmpty() ? Promise.of(takeLastRows()) : finished.map(_ -> takeLastRows());
     }
     Promise<Unit> drained = bufferDrained;
     if (drained != null && !buffer.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.execution.RowSource;
+import io.kindb.sql.ast.SessionStatement;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
@@ -202,18 +204,46 @@ final class Portal implements PlanRun.PlanResolver {
   /** Sends up to {@code rowLimit} rows. Yields true if rows may remain. */
   Promise<Boolean> sendRows(int rowLimit, Supplier<Promise<ResultSender>> starter) {
     runnable = false;
-    requestedRowCount =
-        rowLimit == 0 || requestedRowCount == Operator.NO_LIMIT
-            ? Operator.NO_LIMIT
-            : requestedRowCount + rowLimit;
-    snapshotTaken = null;
-    if (executeReceived != null) {
-      executeReceived.complete(Unit.VALUE);
-    }
+    requestRows(rowLimit == 0 ? Operator.NO_LIMIT : rowLimit);
     return startOnce(starter)
         .then(
             started ->
                 started.sendRows(rowLimit).map(rowsRemain -> finishStep(started, rowsRemain)));
+  }
+
+  /** Returns whether no Execute has asked for all rows so far. */
+  boolean mayStopEarly() {
+    return requestedRowCount != Operator.NO_LIMIT;
+  }
+
+  /** Returns the rows that {@code fetch} selects. Reading them moves the portal. */
+  RowSource fetchRows(SessionStatement.Fetch fetch, Interruption caller) {
+    Promise<ResultSender> started = sender;
+    if (started == null
+        || !runnable
+        || describe().columns() == null
+        || fetch.direction() != SessionStatement.Fetch.Direction.FORWARD
+        || fetch.count() <= 0) {
+      throw SqlException.createUnsupported("a FETCH from a portal, other than of its next rows,");
+    }
+    requestRows(fetch.count());
+    long[] remainingCount = {fetch.count()};
+    return () ->
+        interruption
+            .cancelWith(caller, started.then(rows -> rows.takeRows(remainingCount[0])))
+            .map(
+                rows -> {
+                  remainingCount[0] -= rows.size();
+                  return rows;
+                });
+  }
+
+  private void requestRows(long rowCount) {
+    requestedRowCount += Math.min(rowCount, Operator.NO_LIMIT - requestedRowCount);
+    snapshotTaken = null;
+    if (executeReceived != null) {
+      executeReceived.complete(Unit.VALUE);
+    }
   }
 
   private boolean finishStep(ResultSender started, boolean rowsRemain) {

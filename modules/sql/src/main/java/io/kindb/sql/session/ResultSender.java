@@ -50,6 +50,21 @@ final class ResultSender {
     return sendBatches(rowLimit == 0 ? Long.MAX_VALUE : rowLimit, client::sendRow);
   }
 
+  /** Yields up to {@code maxCount} of the next rows without sending them, or none at the end. */
+  Promise<List<@Nullable Object[]>> takeRows(long maxCount) {
+    if (ended || maxCount == 0) {
+      return Promise.of(List.of());
+    }
+    if (position == batch.size()) {
+      batch = List.of();
+      position = 0;
+      return source.readBatch().map(this::acceptBatch).then(_ -> takeRows(maxCount));
+    }
+    int start = position;
+    position += (int) Math.min(maxCount, batch.size() - start);
+    return Promise.of(batch.subList(start, position));
+  }
+
   void completeCommand() {
     String commandTag = result.tagFormatter().apply(sentRowCount);
     state.getActivity().recordCommand(commandTag);

@@ -88,16 +88,33 @@ final class SessionCommands {
           setConstraints(set, interruption.getCancellation())
               .then(
                   result -> setTriggerTiming(set, interruption.getCancellation()).map(_ -> result));
-      case SessionStatement.Fetch fetch -> state.getCursors().fetchRows(fetch, interruption);
+      case SessionStatement.Fetch fetch -> fetchRows(fetch, interruption);
       case SessionStatement.CloseCursor(String name) ->
           name == null
               ? complete("CLOSE CURSOR ALL", state.getCursors()::closeAll)
-              : complete("CLOSE CURSOR", () -> state.getCursors().closeCursor(name));
+              : complete("CLOSE CURSOR", () -> closeCursor(name));
       case SessionStatement.Discard discard ->
           complete("DISCARD " + discard.target(), () -> discardState(discard.target()));
       case SessionStatement.Deallocate(String name) ->
           complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", () -> deallocate(name));
     };
+  }
+
+  private Promise<StatementResult> fetchRows(
+      SessionStatement.Fetch fetch, Interruption interruption) {
+    Portal portal = objects.findPortal(fetch.cursorName());
+    return portal == null
+        ? state.getCursors().fetchRows(fetch, interruption)
+        : SessionCursors.createFetchResult(
+            fetch, portal.describe().columns(), portal.fetchRows(fetch, interruption));
+  }
+
+  private void closeCursor(String name) {
+    if (objects.findPortal(name) == null) {
+      state.getCursors().closeCursor(name);
+    } else {
+      objects.closePortal(name);
+    }
   }
 
   /**

@@ -58,8 +58,7 @@ final class SessionCursors {
       throw SessionBlock.createOutsideBlockError("DECLARE CURSOR");
     }
     if (entriesByName.containsKey(declaration.name())) {
-      throw new SqlException(
-          SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(declaration.name()));
+      throw createDuplicateError(declaration.name());
     }
     NamedObjects.checkCount(entriesByName.size(), MAX_CURSOR_COUNT, "cursors");
     state.getResultMemory().reserveForNextResult();
@@ -91,10 +90,30 @@ final class SessionCursors {
 
   Promise<StatementResult> fetchRows(SessionStatement.Fetch fetch, Interruption caller) {
     Cursor cursor = getCursor(fetch.cursorName());
-    RowSource rows = cursor.fetchRows(fetch, caller);
+    return createFetchResult(fetch, cursor.getColumns(), cursor.fetchRows(fetch, caller));
+  }
+
+  /** Cursors and portals share their names. */
+  static SqlException createDuplicateError(String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
+  }
+
+  /** Returns the result of an Execute message that names the cursor {@code name}. */
+  StatementResult executeCursor(String name, int rowLimit, Interruption caller) {
+    Cursor cursor = getCursor(name);
+    return new StatementResult(
+        cursor.getColumns(),
+        null,
+        cursor.fetchNextRows(rowLimit == 0 ? Long.MAX_VALUE : rowLimit, caller),
+        rowCount -> "SELECT " + rowCount);
+  }
+
+  static Promise<StatementResult> createFetchResult(
+      SessionStatement.Fetch fetch, @Nullable List<ResultColumn> columns, RowSource rows) {
     if (fetch.returnsRows()) {
       return Promise.of(
-          new StatementResult(cursor.getColumns(), null, rows, rowCount -> "FETCH " + rowCount));
+          new StatementResult(columns, null, rows, rowCount -> "FETCH " + rowCount));
     }
     long[] rowCount = {0};
     return rows.forEachRow(_ -> rowCount[0]++)

@@ -78,10 +78,14 @@ final class StatementDispatcher {
               holdOpenResults(interruption)
                   .then(_ -> executeDdl(SessionCommands.resolveRoleSetting(ddl), interruption))
                   .then(this::deliverInNextIteration);
-          case Statement.DeclareCursor cursor ->
-              state
+          case Statement.DeclareCursor cursor -> {
+            if (objects.findPortal(cursor.name()) != null) {
+              throw SessionCursors.createDuplicateError(cursor.name());
+            }
+            yield state
                   .getCursors()
                   .declareCursor(cursor, engine.getServices(), state, resolver, interruption);
+          }
           default -> {
             Promise<StatementResult> earlierResult = insertGroup.pollResult();
             yield earlierResult != null ? earlierResult : runPlan(resolver, interruption);
@@ -92,8 +96,8 @@ final class StatementDispatcher {
 
   private Promise<StatementResult> runPlan(
       PlanRun.PlanResolver resolver, Interruption interruption) {
-    return new PlanRun(engine.getServices(), state, interruption, resolver)
-        .start()
+    var run = new PlanRun(engine.getServices(), state, interruption, resolver);
+    return (resolver instanceof Portal portal && portal.mayStopEarly() ? run.startWithRowLimit() : run.start())
         .recover(
             failure ->
                 failure instanceof BlockRequiredException && block.isAutocommit()
@@ -236,7 +240,13 @@ final class StatementDispatcher {
   }
 
   void checkAllowed(StatementProperties statement) {
-    if (block.getStatus() == TransactionStatus.FAILED && !statement.isAllowedInFailedBlock()) {
+    if (!statement.isAllowedInFailedBlock()) {
+      checkNotFailed();
+    }
+  }
+
+  void checkNotFailed() {
+    if (block.getStatus() == TransactionStatus.FAILED) {
       throw new SqlException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
