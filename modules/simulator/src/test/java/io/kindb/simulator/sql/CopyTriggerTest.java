@@ -1,6 +1,5 @@
 package io.kindb.simulator.sql;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlException;
@@ -8,6 +7,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,10 +20,11 @@ class CopyTriggerTest extends TwoClientTestBase {
   /** Commits a row with one of the copied codes. The statement that follows frees the code. */
   private static final String FREE_CODE = "INSERT INTO tasks VALUES (9, 20, 2); COMMIT; BEGIN; ";
 
-  private static final List<String> TRIGGERS = List.of(
-            "BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit_task()",
-            "BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION count_tasks()",
-            "AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit_task()");
+  private static final List<String> TRIGGERS =
+      List.of(
+          "BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit_task()",
+          "BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION count_tasks()",
+          "AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit_task()");
 
   private final RecordingClient copier =
       new RecordingClient(simulation, cluster.getSessionFactory(0));
@@ -54,10 +55,19 @@ class CopyTriggerTest extends TwoClientTestBase {
                     Arguments.of(trigger, "INSERT INTO tasks VALUES (9, 20)", "COMMIT", "23505"),
                     Arguments.of(trigger, "INSERT INTO tasks VALUES (2, 90)", "ROLLBACK", "00000"),
                     Arguments.of(trigger, FREE_CODE + "DELETE FROM tasks", "COMMIT", "00000"),
-                    Arguments.of(trigger, FREE_CODE + "UPDATE tasks SET code = 90", "COMMIT", "00000"),
-                    Arguments.of(trigger, FREE_CODE + "DELETE FROM projects WHERE id = 2; SELECT FROM tasks", "COMMIT", "00000"),
+                    Arguments.of(
+                        trigger, FREE_CODE + "UPDATE tasks SET code = 90", "COMMIT", "00000"),
+                    Arguments.of(
+                        trigger,
+                        FREE_CODE + "DELETE FROM projects WHERE id = 2; SELECT FROM tasks",
+                        "COMMIT",
+                        "00000"),
                     Arguments.of(trigger, FREE_CODE + "DELETE FROM tasks", "ROLLBACK", "23505"),
-                    Arguments.of(trigger, "DELETE FROM projects; INSERT INTO projects VALUES (1)", "COMMIT", "00000"),
+                    Arguments.of(
+                        trigger,
+                        "DELETE FROM projects; INSERT INTO projects VALUES (1)",
+                        "COMMIT",
+                        "00000"),
                     Arguments.of(trigger, "SELECT FROM projects FOR UPDATE", "COMMIT", "00000"),
                     Arguments.of(trigger, "DELETE FROM projects", "COMMIT", "23503"),
                     Arguments.of(
@@ -84,17 +94,17 @@ class CopyTriggerTest extends TwoClientTestBase {
 
   static Stream<Arguments> listUnrelatedChanges() {
     return Stream.of(
-        "CREATE SCHEMA app",
-        "DROP SCHEMA unused",
-        "CREATE TYPE size AS ENUM ('small')",
-        "ALTER TYPE mood ADD VALUE 'high'",
-        "DROP TYPE mood",
-        "CREATE DOMAIN amount AS int",
-        "CREATE DATABASE other",
-        "CREATE ROLE writer",
-        "GRANT SELECT ON tasks TO reader",
-        "CREATE SEQUENCE numbers")
-      .flatMap(ddl -> TRIGGERS.stream().map(trigger -> Arguments.of(trigger, ddl)));
+            "CREATE SCHEMA app",
+            "DROP SCHEMA unused",
+            "CREATE TYPE size AS ENUM ('small')",
+            "ALTER TYPE mood ADD VALUE 'high'",
+            "DROP TYPE mood",
+            "CREATE DOMAIN amount AS int",
+            "CREATE DATABASE other",
+            "CREATE ROLE writer",
+            "GRANT SELECT ON tasks TO reader",
+            "CREATE SEQUENCE numbers")
+        .flatMap(ddl -> TRIGGERS.stream().map(trigger -> Arguments.of(trigger, ddl)));
   }
 
   @ParameterizedTest

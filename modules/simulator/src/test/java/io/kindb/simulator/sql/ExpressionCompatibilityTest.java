@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Expressions with extreme values or unusual syntax give the results of PostgreSQL 15. */
 class ExpressionCompatibilityTest extends TwoSessionTestBase {
   @Test
-  @ExpectedFailure("PostgreSQL's negation of the count overflows, and KinDB's does not")
   void rightWithTheMinimumCountReturnsTheWholeString() {
     assertThat(client.queryValue("SELECT right('abc', (-2147483648)::int)")).isEqualTo("abc");
   }

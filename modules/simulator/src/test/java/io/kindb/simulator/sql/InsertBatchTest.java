@@ -46,7 +46,8 @@ class InsertBatchTest extends TwoClientTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT 1", "CREATE TABLE notes (id int)", "ALTER TABLE audit ADD note text"})
+  @ValueSource(
+      strings = {"SELECT 1", "CREATE TABLE notes (id int)", "ALTER TABLE audit ADD note text"})
   void batchWaitsForAUniqueValue(String change) {
     otherClient.query("BEGIN; INSERT INTO audit VALUES (0, 1500)");
     Promise<SqlResult> delete = client.execute("DELETE FROM projects");

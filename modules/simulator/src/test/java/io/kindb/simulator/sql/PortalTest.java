@@ -386,10 +386,30 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a lateral subquery does not wait for the demand of a portal")
   void lateralSubqueryLocksOnlyTheFetchedRows() {
     suspendPortal(
         "SELECT id FROM generate_series(1, 3) g, LATERAL (SELECT id FROM t WHERE id = g FOR UPDATE) s");
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(2);
+  }
+
+  @Test
+  void portalResumesInsideTheRowsOfALockingLateralSubquery() {
+    suspendPortal(
+        "SELECT id FROM generate_series(1, 2) g, LATERAL (SELECT id FROM t WHERE id >= g ORDER BY id FOR UPDATE) s");
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(2);
+    other.executeQuery("DELETE FROM t WHERE id = 2");
+    assertThat(fetchIds("cursor", 0)).containsExactly("3", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id = g FOR UPDATE SKIP LOCKED LIMIT 1", "id >= g ORDER BY id FOR UPDATE"})
+  void limitEndsTheLocksOfALateralSubquery(String clauses) {
+    client.executeQuery(
+        "BEGIN; SELECT id FROM generate_series(1, 3) g, LATERAL (SELECT id FROM t WHERE %s) s LIMIT 1"
+            .formatted(clauses));
 
     assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(2);
   }
@@ -622,7 +642,6 @@ class PortalTest extends TwoSessionTestBase {
         "SELECT DISTINCT nextval('s') % 3 FROM generate_series(1, 20)",
         "SELECT nextval('s') % 3 FROM generate_series(1, 20) UNION SELECT 0"
       })
-  @ExpectedFailure("DISTINCT streams its input, which PostgreSQL hashes or sorts first")
   void rowLimitDrawsAllSequenceValuesBelowDistinct(String query) {
     client.executeQuery("CREATE SEQUENCE s");
     suspendPortal(query);

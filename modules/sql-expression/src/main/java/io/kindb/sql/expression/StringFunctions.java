@@ -136,6 +136,10 @@ final class StringFunctions {
         Signature.of("right", TEXT, TEXT, INTEGER),
         arguments -> {
           long count = arguments.getLong(1);
+          // PostgreSQL's negation of this count overflows, so it skips no character.
+          if (count == Integer.MIN_VALUE) {
+            return arguments.getText(0);
+          }
           return Strings.extractRange(
               arguments.getText(0),
               1 - count + (count < 0 ? 0 : Strings.countCharacters(arguments.getText(0))),

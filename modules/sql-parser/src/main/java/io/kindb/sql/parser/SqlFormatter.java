@@ -1,6 +1,5 @@
 package io.kindb.sql.parser;
 
-import java.util.ArrayDeque;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.STRING;
 
@@ -37,6 +36,7 @@ import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SortKey;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.ast.WindowFrame;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

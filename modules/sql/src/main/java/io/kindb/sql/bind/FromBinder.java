@@ -122,7 +122,7 @@ final class FromBinder {
                 derived.plan(),
                 derived.arguments(),
                 derived.range(),
-                !effects.get().calls().isEmpty(),
+                effects.get(),
                 context.getEffectCount() == effectCount && environment.getArguments().isEmpty()),
             items.scope)
         : items;

@@ -17,8 +17,22 @@ public record Distinct(Operator input, List<BoundColumn> columns, boolean isGrou
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     frame.requireStableOrder();
-    return new DistinctRows(frame, columns, isGrouped)
-        .filterRows(input.openMeasured(frame, NO_LIMIT));
+    RowSource rows =
+        new DistinctRows(frame, columns, isGrouped).filterRows(input.openMeasured(frame, NO_LIMIT));
+    // PostgreSQL makes all calls before it returns a row, also to a portal with a row limit.
+    return rowLimit == NO_LIMIT && frame.callsOnDemand() && projectsCalls(frame, input)
+        ? RowSource.defer(rows.readAll(frame).map(all -> frame.createSource(all.iterator())))
+        : rows;
+  }
+
+  private static boolean projectsCalls(Frame frame, Operator operator) {
+    return switch (operator) {
+      case Project project ->
+          project.expressions().stream().anyMatch(frame::hasSideEffects)
+              || projectsCalls(frame, project.input());
+      case Append append -> append.inputs().stream().anyMatch(part -> projectsCalls(frame, part));
+      default -> false;
+    };
   }
 
   @Override

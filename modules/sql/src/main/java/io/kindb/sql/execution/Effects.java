@@ -14,7 +14,7 @@ import java.util.Objects;
  * @param lockingClauseIndexes the clauses such as FOR UPDATE, numbered within their statement
  */
 public record Effects(List<Slot> calls, List<Integer> lockingClauseIndexes) {
-  private static final Effects NONE = new Effects(List.of(), List.of());
+  public static final Effects NONE = new Effects(List.of(), List.of());
 
   public static boolean isCall(Slot slot) {
     return slot.hasSideEffects() || slot instanceof SleepCall;
@@ -52,6 +52,7 @@ public record Effects(List<Slot> calls, List<Integer> lockingClauseIndexes) {
    */
   public static long countClausesOnDemand(List<Slot> slots, Operator root) {
     var expressions = new ArrayList<BoundExpression>();
+    var indexes = new ArrayList<Integer>();
     for (Operator operator = root; operator != null; ) {
       operator =
           switch (operator) {
@@ -65,10 +66,16 @@ public record Effects(List<Slot> calls, List<Integer> lockingClauseIndexes) {
             }
             case Limit limit -> limit.input();
             case Widen widen -> widen.input();
+            case Join join -> {
+              if (join.right() instanceof LateralInput lateral) {
+                indexes.addAll(lateral.effects().lockingClauseIndexes);
+              }
+              yield join.left();
+            }
             default -> null;
           };
     }
-    var indexes = new ArrayList<>(collectEffects(slots, expressions).lockingClauseIndexes);
+    indexes.addAll(collectEffects(slots, expressions).lockingClauseIndexes);
     for (Slot slot : slots) {
       if (slot instanceof Subquery subquery && subquery.operands().isEmpty()) {
         indexes.addAll(subquery.effects().lockingClauseIndexes);

@@ -5,7 +5,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows for which {@code predicate} is true. */
@@ -31,7 +30,9 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
       return source.mapBatches(batch -> filterBatch(frame, batch, predicate));
     }
     // A row beyond the limit must take no advisory lock, draw from no sequence and raise no error.
-    RowWindow.BatchMapper mapper = rows -> filterBatch(frame, rows, predicate).map(kept -> RowSource.ofBatch(Promise.of(kept)));
+    RowWindow.BatchMapper mapper =
+        rows ->
+            filterBatch(frame, rows, predicate).map(kept -> RowSource.ofBatch(Promise.of(kept)));
     return source.flatMapBatches(
         batch ->
             frame.hasSideEffects(predicate)

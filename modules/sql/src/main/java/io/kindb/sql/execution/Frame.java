@@ -381,6 +381,10 @@ public final class Frame extends FrameMemory {
     changesSettingsOnDemand = changesSettings;
   }
 
+  boolean callsOnDemand() {
+    return callsOnDemand;
+  }
+
   /** Splits {@code items} into chunks whose reads may be in progress together. */
   <T> List<List<T>> splitForConcurrency(List<T> items) {
     return Batches.splitIntoChunks(

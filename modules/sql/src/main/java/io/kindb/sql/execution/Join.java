@@ -56,7 +56,7 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     LateralInput limitedInput =
-        rowLimit != NO_LIMIT && right instanceof LateralInput lateral && lateral.hasCalls()
+        right instanceof LateralInput lateral && lateral.needsDemand(frame, rowLimit)
             ? lateral
             : null;
     Matcher matcher =

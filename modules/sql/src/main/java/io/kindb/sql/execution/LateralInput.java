@@ -8,18 +8,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The right side of a join that runs again for each left row, with {@code arguments} from it.
  *
- * @param hasCalls whether {@code input} has {@link Effects#calls}
+ * @param effects those of {@code input}
  */
 public record LateralInput(
-    Operator input, List<BoundExpression> arguments, ColumnRange columns, boolean hasCalls)
+    Operator input, List<BoundExpression> arguments, ColumnRange columns, Effects effects)
     implements Join.Input {
   @Override
   public Join.Matcher open(Frame frame) {
     return openMatcher(frame, /* callsOnDemand= */ false);
   }
 
-  /** With {@code callsOnDemand}, {@code input} makes its calls only for the rows that are read. */
+  /** With {@code callsOnDemand}, {@code input} calls and locks only for the rows that are read. */
   Join.Matcher openMatcher(Frame frame, boolean callsOnDemand) {
+    LockRows locking = callsOnDemand ? LockRows.findOutermost(input) : null;
+    if (locking != null) {
+      locking.recordPartialRead(frame, input, 1);
+    }
     var children = new ArrayList<Frame>();
     return leftRows -> {
       // An anti join abandons the sources of its previous rows.
@@ -36,6 +40,13 @@ public record LateralInput(
             return openForRow(child, leftRow);
           });
     };
+  }
+
+  /** Returns whether a row that the consumer does not read could have an effect. */
+  boolean needsDemand(Frame frame, long rowLimit) {
+    return rowLimit != Operator.NO_LIMIT
+        ? !effects.isEmpty()
+        : effects.locksRows() && frame.getExecution().locksSubqueriesOnDemand();
   }
 
   private RowSource openForRow(Frame child, @Nullable Object[] leftRow) {

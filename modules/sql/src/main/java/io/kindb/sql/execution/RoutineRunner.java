@@ -1,16 +1,16 @@
 package io.kindb.sql.execution;
 
-import java.util.function.Supplier;
-import io.kindb.runtime.Unit;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the functions and triggers that a plan calls. */

@@ -128,8 +128,12 @@ final class StatementRoutines {
             _ -> {
               var projection = new WriteProjection(frame.getNestedStatements(), afterFirings);
               Supplier<Promise<Unit>> firings =
-                  () -> Batches.forEachSerially(afterFirings, firing -> fireAfter(firing, projection));
-              return afterFirings.size() > 1 ? runner.runWithInsertBatch(frame, firings) : firings.get();
+                  () ->
+                      Batches.forEachSerially(
+                          afterFirings, firing -> fireAfter(firing, projection));
+              return afterFirings.size() > 1
+                  ? runner.runWithInsertBatch(frame, firings)
+                  : firings.get();
             });
   }
 

@@ -251,7 +251,10 @@ public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
         var values = new ArrayList<>(project.expressions());
         for (int index = 0; index < values.size(); index++) {
           BoundExpression value = values.get(index);
-          if (!readColumns.get(index) && !(value instanceof BoundColumn) && !value.isVolatile() && !slots.hasEffects(value)) {
+          if (!readColumns.get(index)
+              && !(value instanceof BoundColumn)
+              && !value.isVolatile()
+              && !slots.hasEffects(value)) {
             values.set(index, new BoundConstant(null, value.type()));
           }
         }

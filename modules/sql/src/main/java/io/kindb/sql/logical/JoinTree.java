@@ -2,6 +2,7 @@ package io.kindb.sql.logical;
 
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.execution.ColumnRange;
+import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.TableSource;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.BitSet;
@@ -25,11 +26,11 @@ public sealed interface JoinTree {
       LogicalPlan plan,
       List<BoundExpression> arguments,
       ColumnRange range,
-      boolean hasCalls,
+      Effects effects,
       boolean isRepeatable)
       implements JoinTree {
     public Derived(LogicalPlan plan, List<BoundExpression> arguments, ColumnRange range) {
-      this(plan, arguments, range, /* hasCalls= */ false, /* isRepeatable= */ true);
+      this(plan, arguments, range, Effects.NONE, /* isRepeatable= */ true);
     }
   }
 

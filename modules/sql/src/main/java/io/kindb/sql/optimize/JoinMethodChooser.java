@@ -1,5 +1,6 @@
 package io.kindb.sql.optimize;
 
+import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.HashInput;
 import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.Join;
@@ -102,7 +103,7 @@ record JoinMethodChooser(
         new DerivedTableRewriter(context.getSlots(), derived).selectConjuncts(conditions);
     Optimizer.EstimatedPlan rows = planner.planDerived(derived, filters);
     return createMethod(
-        new LateralInput(rows.operator(), derived.arguments(), derived.range(), derived.hasCalls()),
+        new LateralInput(rows.operator(), derived.arguments(), derived.range(), derived.effects()),
         Conjuncts.removeAll(conditions, filters),
         repeatForLeftRows(rows.estimate().addCost(Estimate.FRAME_COST)));
   }
@@ -185,10 +186,7 @@ record JoinMethodChooser(
             .toList();
     return createMethod(
         new LateralInput(
-            new Project(probe.operator(), columns),
-            hashed.leftKeys(),
-            right.range(),
-            /* hasCalls= */ false),
+            new Project(probe.operator(), columns), hashed.leftKeys(), right.range(), Effects.NONE),
         keys.getOtherConditions(),
         repeatForLeftRows(probe.estimate().addCost(Estimate.FRAME_COST)));
   }

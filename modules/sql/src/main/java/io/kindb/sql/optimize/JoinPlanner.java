@@ -253,7 +253,7 @@ final class JoinPlanner {
     return new Join(
         Join.Type.INNER,
         nullRow,
-        new LateralInput(rows, derived.arguments(), derived.range(), derived.hasCalls()),
+        new LateralInput(rows, derived.arguments(), derived.range(), derived.effects()),
         BoundConstant.TRUE);
   }
 

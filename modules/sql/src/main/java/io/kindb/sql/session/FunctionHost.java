@@ -1,9 +1,5 @@
 package io.kindb.sql.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.kindb.sql.execution.StatementExecution;
-import io.kindb.sql.execution.InsertTemplate;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Routine;
@@ -13,9 +9,11 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Frame;
+import io.kindb.sql.execution.InsertTemplate;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.SessionInputs;
+import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.routine.EmbeddedStatement;
@@ -25,8 +23,10 @@ import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the statements of one call of a function or trigger.

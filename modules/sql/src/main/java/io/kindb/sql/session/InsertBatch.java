@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -12,7 +13,6 @@ import io.kindb.sql.execution.Invocation;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.plan.Plan;
-import io.kindb.catalog.HeapSizes;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.TableAccess;

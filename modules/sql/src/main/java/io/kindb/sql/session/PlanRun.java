@@ -1,6 +1,5 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.execution.Filter;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.HeapSizes;
@@ -17,6 +16,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.execution.CopyInput;
 import io.kindb.sql.execution.ExecutionServices;
+import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.Invocation;
 import io.kindb.sql.execution.Limit;
 import io.kindb.sql.execution.LockRows;
@@ -87,7 +87,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private boolean hasSideEffects;
   private boolean mayStopEarly;
 
-  /** Whether the reader gets the rows that precede a data exception before it gets the exception. */
+  /**
+   * Whether the reader gets the rows that precede a data exception before it gets the exception.
+   */
   private boolean postponesErrors;
 
   private List<@Nullable Object[]> buffer = List.of();
@@ -153,7 +155,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
           if (!(failure instanceof BlockRequiredException)) {
             state.getRoutines().sendNotices();
           }
-          postponesErrors &= failure != null && Filter.isDataException(failure) && !buffer.isEmpty();
+          postponesErrors &=
+              failure != null && Filter.isDataException(failure) && !buffer.isEmpty();
           if (failure != null && !result.isDone() && !postponesErrors) {
             // A client repeats the statement after 40001, and would then hold each lock twice.
             checkpoint.releaseAdvisoryLocks(
@@ -451,7 +454,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   @Override
   public Promise<List<@Nullable Object[]>> readBatch() {
     if (finished.isDone()) {
-      return postponesErrors && !buffer.isEmpty() ? Promise.of(takeLastRows()) : finished.map(_ -> takeLastRows());
+      return postponesErrors && !buffer.isEmpty()
+          ? Promise.of(takeLastRows())
+          : finished.map(_ -> takeLastRows());
     }
     Promise<Unit> drained = bufferDrained;
     if (drained != null && !buffer.isEmpty()) {

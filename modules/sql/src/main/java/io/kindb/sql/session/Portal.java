@@ -1,7 +1,5 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.execution.RowSource;
-import io.kindb.sql.ast.SessionStatement;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
@@ -9,7 +7,9 @@ import io.kindb.catalog.SqlException;
 import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.RowSource;
 import io.kindb.transaction.RowAccess;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -221,8 +221,7 @@ final class RoutineCalls implements RoutineRunner {
             });
   }
 
-  static RuntimeException addContext(
-      RuntimeException failure, Routine routine, Catalog catalog) {
+  static RuntimeException addContext(RuntimeException failure, Routine routine, Catalog catalog) {
     return failure instanceof SqlException error
             && !error.getFields().containsKey(SqlException.Field.CONTEXT)
         ? error

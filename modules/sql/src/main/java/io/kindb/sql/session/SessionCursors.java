@@ -112,8 +112,7 @@ final class SessionCursors {
   static Promise<StatementResult> createFetchResult(
       SessionStatement.Fetch fetch, @Nullable List<ResultColumn> columns, RowSource rows) {
     if (fetch.returnsRows()) {
-      return Promise.of(
-          new StatementResult(columns, null, rows, rowCount -> "FETCH " + rowCount));
+      return Promise.of(new StatementResult(columns, null, rows, rowCount -> "FETCH " + rowCount));
     }
     long[] rowCount = {0};
     return rows.forEachRow(_ -> rowCount[0]++)

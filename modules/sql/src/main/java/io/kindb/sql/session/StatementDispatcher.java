@@ -83,8 +83,8 @@ final class StatementDispatcher {
               throw SessionCursors.createDuplicateError(cursor.name());
             }
             yield state
-                  .getCursors()
-                  .declareCursor(cursor, engine.getServices(), state, resolver, interruption);
+                .getCursors()
+                .declareCursor(cursor, engine.getServices(), state, resolver, interruption);
           }
           default -> {
             Promise<StatementResult> earlierResult = insertGroup.pollResult();
@@ -97,7 +97,9 @@ final class StatementDispatcher {
   private Promise<StatementResult> runPlan(
       PlanRun.PlanResolver resolver, Interruption interruption) {
     var run = new PlanRun(engine.getServices(), state, interruption, resolver);
-    return (resolver instanceof Portal portal && portal.mayStopEarly() ? run.startWithRowLimit() : run.start())
+    return (resolver instanceof Portal portal && portal.mayStopEarly()
+            ? run.startWithRowLimit()
+            : run.start())
         .recover(
             failure ->
                 failure instanceof BlockRequiredException && block.isAutocommit()

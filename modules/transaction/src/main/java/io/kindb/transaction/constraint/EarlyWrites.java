@@ -40,7 +40,10 @@ public final class EarlyWrites {
     return writes.isEmpty();
   }
 
-  /** Appends {@code newWrites} to the buffer. After a failure, the statement must fail or call the result of {@link #createCheckpoint}. */
+  /**
+   * Appends {@code newWrites} to the buffer. After a failure, the statement must fail or call the
+   * result of {@link #createCheckpoint}.
+   */
   public Promise<Unit> bufferWrites(WriteScope scope, List<RowWrite> newWrites) {
     WriteBuffer buffer = scope.buffer();
     int startSize = buffer.getSize();

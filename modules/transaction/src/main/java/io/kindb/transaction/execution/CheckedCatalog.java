@@ -1,18 +1,16 @@
 package io.kindb.transaction.execution;
 
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
-import io.kindb.catalog.Publication;
+import io.kindb.catalog.CopyMark;
+import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
-import io.kindb.catalog.DatabaseEntry;
-import io.kindb.catalog.NamespaceEntry;
-import io.kindb.catalog.Role;
-import io.kindb.catalog.Catalog;
-import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.NamespaceEntry;
+import io.kindb.catalog.Publication;
+import io.kindb.catalog.Role;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.Trigger;
@@ -23,7 +21,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The part of a catalog on which the actions, checks and commit of buffered writes depend. */
@@ -45,11 +45,14 @@ final class CheckedCatalog {
   /**
    * Returns whether {@code later} has the same written and locked tables, the same descendants of
    * the written ones, the same ancestors of those, the same trigger functions of all these, and the
-   * same {@code objects}. Views and other functions concern only the body,
-   * which has been planned.
+   * same {@code objects}. Views and other functions concern only the body, which has been planned.
    */
   static boolean isUnchanged(
-      Schema schema, Schema later, Set<Integer> writtenTableIds, Set<Integer> lockedRelationIds, ObjectScope objects) {
+      Schema schema,
+      Schema later,
+      Set<Integer> writtenTableIds,
+      Set<Integer> lockedRelationIds,
+      ObjectScope objects) {
     Predicate<CatalogObject> objectFilter =
         object ->
             switch (object) {
@@ -87,7 +90,10 @@ final class CheckedCatalog {
   }
 
   private static Catalog selectPart(
-      Catalog catalog, Set<Integer> writtenTableIds, Set<Integer> lockedRelationIds, Predicate<CatalogObject> objectFilter) {
+      Catalog catalog,
+      Set<Integer> writtenTableIds,
+      Set<Integer> lockedRelationIds,
+      Predicate<CatalogObject> objectFilter) {
     var tableIds = new HashSet<>(writtenTableIds);
     addReachableTables(catalog, ForeignKey::parentTableId, ForeignKey::childTableId, tableIds);
     addReachableTables(catalog, ForeignKey::childTableId, ForeignKey::parentTableId, tableIds);

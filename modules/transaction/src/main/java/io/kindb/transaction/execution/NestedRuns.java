@@ -153,7 +153,8 @@ final class NestedRuns {
         .forEach(writtenIds::add);
     writtenIds.addAll(usedTableIds);
     if (later.getVersion() != comparedVersion || !comparedTableIds.containsAll(writtenIds)) {
-      if (!CheckedCatalog.isUnchanged(attempt.schema, later, writtenIds, Set.of(), CheckedCatalog.ObjectScope.RUNNING_BODY)) {
+      if (!CheckedCatalog.isUnchanged(
+          attempt.schema, later, writtenIds, Set.of(), CheckedCatalog.ObjectScope.RUNNING_BODY)) {
         return false;
       }
       comparedVersion = later.getVersion();

@@ -1,15 +1,14 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.kvclient.LockTarget;
-import java.util.function.Function;
-import io.kindb.kvclient.RetryException.Reason;
-import io.kindb.kvclient.RetryException;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.LockTarget;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.NestedStatements;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The nested statements of one {@link StatementAttempt}, and its writes that precede them. */
@@ -91,7 +91,9 @@ final class StatementNesting implements NestedStatements {
       attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
     }
     // A repetition of the attempt's own checks would undo the nested statements.
-    return earlyWrites.isEmpty() && (undo == null || !repeatsChecksInPlace()) ? Promise.done() : bufferLastWrites();
+    return earlyWrites.isEmpty() && (undo == null || !repeatsChecksInPlace())
+        ? Promise.done()
+        : bufferLastWrites();
   }
 
   @Override

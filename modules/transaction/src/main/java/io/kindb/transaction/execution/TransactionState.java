@@ -432,7 +432,10 @@ public final class TransactionState {
   }
 
   private AttemptFence createFence(
-      Schema schema, Set<Integer> otherTableIds, Set<Integer> deletedTableIds, CheckedCatalog.ObjectScope objects) {
+      Schema schema,
+      Set<Integer> otherTableIds,
+      Set<Integer> deletedTableIds,
+      CheckedCatalog.ObjectScope objects) {
     if (!transactionSchema.followsLatestVersion()) {
       return new AttemptFence(gateway, schema);
     }

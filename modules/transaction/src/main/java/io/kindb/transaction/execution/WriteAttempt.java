@@ -1,6 +1,5 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Row;
@@ -16,6 +15,7 @@ import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
@@ -71,7 +71,13 @@ final class WriteAttempt {
     this.kind = kind;
     settings = body.settings;
     bodyKeys = body.getKeyReader();
-    scope = state.createCheckScope(schema, body.isRetryDisabled() && !kind.commits() ? CheckedCatalog.ObjectScope.RUNNING_BODY : CheckedCatalog.ObjectScope.ALL, state.createCancellationCheck(settings.cancellation()));
+    scope =
+        state.createCheckScope(
+            schema,
+            body.isRetryDisabled() && !kind.commits()
+                ? CheckedCatalog.ObjectScope.RUNNING_BODY
+                : CheckedCatalog.ObjectScope.ALL,
+            state.createCancellationCheck(settings.cancellation()));
   }
 
   /** With {@code isOptimistic}, the checks assume whatever a commit condition can verify. */
