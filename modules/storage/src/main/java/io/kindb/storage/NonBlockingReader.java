@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Otherwise the caller discards the result, calls {@link #loadMisses}, and evaluates again.
  *
  * <p>A read that has been loaded never misses again through the same reader, so the repetitions end
- * however small the caches are.
+ * however small the caches are. A scan also misses while many {@linkplain
+ * StorageSession#writeInSlices sliced writes} of its range are pending.
  */
 public interface NonBlockingReader extends StorageReader {
   /**

@@ -31,6 +31,20 @@ public interface StorageSession extends StorageReader, StorageWriter {
   }
 
   /**
+   * Has the effect of the puts and deletes of {@code writes}, which are not empty, but spreads
+   * their cost over the next turns of the event loop. Meanwhile a {@link NonBlockingReader} misses
+   * a scan over many of them. A blocking scan, a snapshot or a submission of their group, and the
+   * next call of this method pay for those that they need at once.
+   */
+  void writeInSlices(SortedWrites writes);
+
+  /** Returns whether {@link #writeInSlices} has work left. */
+  boolean hasSlicedWrites();
+
+  /** As {@link #createSnapshot}, for a reader of keys that {@link #writeInSlices} never writes. */
+  StorageSnapshot createSnapshotWithoutSlicedWrites(int groupId);
+
+  /**
    * Keeps the keys of {@code groupId} in the memory tier, as far as they fit. No other session may
    * write to the group afterwards.
    */

@@ -341,8 +341,9 @@ public final class Leadership {
   }
 
   /**
-   * Reads the applied state on a worker thread. It never completes if the leadership has ended,
-   * when storage may have been replaced.
+   * Reads the applied state on a worker thread. A reader of rows must first {@linkplain
+   * StorageSession#submitGroup submit} the sliced writes. It never completes if the leadership has
+   * ended, when storage may have been replaced.
    */
   public <T> Promise<T> readSnapshot(Function<StorageReader, T> read) {
     if (!active) {

@@ -3,8 +3,8 @@ package io.kindb.partition.state;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.runtime.ByteWriter;
+import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
-import io.kindb.storage.StorageWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,14 +36,14 @@ public final class ChangeLog {
   private static final int MAX_RELEASED_HOLDER_COUNT = 32;
 
   private final int partitionId;
-  private final StorageWriter storage;
+  private final StorageSession storage;
   private final List<Hold> holds = new ArrayList<>(0);
   private final List<Long> releasedHolderIds = new ArrayList<>(0);
   private long lastTimestamp;
   private long endOffset;
   private @Nullable ByteWriter openBlock;
 
-  ChangeLog(int partitionId, StorageWriter storage, @Nullable Image image) {
+  ChangeLog(int partitionId, StorageSession storage, @Nullable Image image) {
     this.partitionId = partitionId;
     this.storage = storage;
     if (image != null) {
@@ -88,10 +88,13 @@ public final class ChangeLog {
     return isHeld() ? endOffset - getOldestHold().offset : 0;
   }
 
-  /** Returns a view for {@link LogBlocks#visitEntries} that has every entry so far. */
+  /**
+   * Returns a view for {@link LogBlocks#visitEntries} that has every entry so far. Its rows may be
+   * outdated.
+   */
   public StorageSnapshot createSnapshot() {
     storeOpenBlock();
-    return storage.createSnapshot(partitionId);
+    return storage.createSnapshotWithoutSlicedWrites(partitionId);
   }
 
   /** Returns null if the log has never been held. */

@@ -3,7 +3,6 @@ package io.kindb.partition.state;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
-import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -61,7 +60,6 @@ public final class PartitionState {
           null,
           null,
           List.of());
-  private static final byte[] ENTRY_VALUE = {};
   private static final int MIN_BATCH_WRITE_COUNT = 48;
 
   private final int partitionId;
@@ -291,11 +289,7 @@ public final class PartitionState {
       @Nullable TransactionId transactionId,
       Mutation mutation,
       List<Effect.KeySpan> removedRanges) {
-    if (mutation.writes().size() < MIN_BATCH_WRITE_COUNT) {
-      applyWrites(mutation.writes(), timestamp);
-    } else {
-      storage.writeBatch(partitionId, () -> applyWrites(mutation.writes(), timestamp));
-    }
+    storeWrites(mutation.writes(), timestamp);
     removeRanges(removedRanges);
     for (int index = 0; index < mutation.deletePages().size(); index++) {
       deleteLog.addPage(mutation.deletePages().get(index));
@@ -316,16 +310,26 @@ public final class PartitionState {
     exclusiveWritesByBucket.merge(writes.bucket(), writes, LastExclusiveWrites::mergeWith);
   }
 
+  private void storeWrites(List<Write> writes, long timestamp) {
+    LocalWrites hugeWrites = LocalWrites.findIfHuge(partitionId, writes, timestamp);
+    if (hugeWrites != null) {
+      applyWrites(writes.subList(0, hugeWrites.startIndex()), timestamp);
+      storage.writeInSlices(hugeWrites);
+      applyWrites(writes.subList(hugeWrites.endIndex(), writes.size()), timestamp);
+    } else if (writes.size() < MIN_BATCH_WRITE_COUNT) {
+      applyWrites(writes, timestamp);
+    } else {
+      storage.writeBatch(partitionId, () -> applyWrites(writes, timestamp));
+    }
+  }
+
   private void applyWrites(List<Write> writes, long timestamp) {
     for (Write write : writes) {
-      switch (write) {
-        case Write.PutRow(byte[] key, byte[] payload) ->
-            storage.put(key, RowCodec.createStoredValue(timestamp, payload));
-        case Write.PutEntry(byte[] key) -> storage.put(key, ENTRY_VALUE);
-        case Write.RemoveRow _, Write.RemoveEntry _ -> removeKey(write.key());
-        case Write.DeleteRow _, Write.DeleteTreeRow _, Write.PatchRow _ ->
-            throw new AssertionError(
-                "write=%s was replicated without being evaluated".formatted(write));
+      byte[] value = LocalWrites.computeValue(write, timestamp);
+      if (value == null) {
+        removeKey(write.key());
+      } else {
+        storage.put(write.key(), value);
       }
     }
   }

@@ -19,6 +19,7 @@ final class LoopCheckpoint {
 
   // An image includes the uncommitted entries. Copying very large ones would stall the loop, so the
   // checkpoint waits for them to commit, unless that takes so long that the WAL must be released.
+  // It waits alike for sliced writes, which an image would have to apply at once.
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
   private static final long DEFERRAL_MILLIS = 100;
   private static final int MAX_DEFERRAL_COUNT = 300;
@@ -51,8 +52,8 @@ final class LoopCheckpoint {
     }
     for (int savedCount = 0; savedCount < IMAGES_PER_ITERATION && !remainingSlots.isEmpty(); ) {
       GroupReplica replica = remainingSlots.getFirst().getReplica();
-      if (replica != null
-          && hasLargeUncommittedLog(replica.getLog())
+      if ((services.session.hasSlicedWrites()
+              || (replica != null && hasLargeUncommittedLog(replica.getLog())))
           && deferralCount++ < MAX_DEFERRAL_COUNT) {
         services.loop.schedule(DEFERRAL_MILLIS, this::saveSomeSlots);
         return;

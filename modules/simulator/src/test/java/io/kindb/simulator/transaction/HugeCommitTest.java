@@ -2,6 +2,7 @@ package io.kindb.simulator.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
@@ -11,6 +12,7 @@ import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,54 @@ class HugeCommitTest extends TwoClientTestBase {
     assertThat(session.query("SELECT delete_id FROM kindb.deletes")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM files", EXPANDED_DELETE_SQL})
+  void eachReplicaAppliesTheWritesInManyTurns(String sql) {
+    Promise<SqlResult> delete = client.execute(sql);
+
+    int[] stepCounts = new int[3];
+    simulation.runUntil(
+        () -> {
+          IntStream.range(0, 3).filter(this::hasSlicedWrites).forEach(index -> stepCounts[index]++);
+          return IntStream.of(stepCounts).allMatch(count -> count > ROW_COUNT / 1_024);
+        });
+
+    simulation.await(delete).requireSuccess();
+    assertThat(countRows("files")).isZero();
+  }
+
+  @Test
+  void powerLossBetweenSlicesLeavesNoRow() {
+    client.execute(EXPANDED_DELETE_SQL);
+    simulation.runUntil(() -> IntStream.range(0, 3).anyMatch(this::hasSlicedWrites));
+    int[] stepCount = {0};
+    simulation.runUntil(() -> ++stepCount[0] > 10);
+    assertThat(IntStream.range(0, 3).filter(this::hasSlicedWrites)).isNotEmpty();
+
+    IntStream.range(0, 3).forEach(cluster::crashNode);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.waitUntilReady();
+
+    var session = cluster.connect(0);
+    assertThat(session.query("SELECT id FROM files")).isEmpty();
+    assertThat(session.query("SELECT id FROM audit")).hasSize(20);
+    assertThat(session.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  /** The leader compares the parent's entries with the transaction's in several turns. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, ROW_COUNT + 1})
+  void childThatTheSnapshotLacksFailsTheDelete(int childId) {
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM workspaces");
+    cluster.connect(1).query("INSERT INTO files VALUES (1, %d, '')".formatted(childId));
+
+    SqlResult result = client.awaitResult("DELETE FROM workspaces; COMMIT");
+
+    assertThat(result.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(cluster.connect(1).query("SELECT count(*) FROM files"))
+        .containsExactly(List.of(ROW_COUNT + 1L));
+  }
+
   /** Staging takes four round trips, and the other participants start recovery after a second. */
   @Test
   void slowVoteIsNotAbortedByTheOtherParticipants() {
@@ -147,6 +197,12 @@ class HugeCommitTest extends TwoClientTestBase {
 
     assertThat(keyCounts.getFirst()).isGreaterThan(ROW_COUNT);
     assertThat(keyCounts).anyMatch(keyCount -> keyCount < ROW_COUNT);
+  }
+
+  private boolean hasSlicedWrites(int nodeIndex) {
+    var process = cluster.getMachine(nodeIndex).getProcess();
+    return process.getEventLoops().stream()
+        .anyMatch(loop -> process.getStorage().getSession(loop).hasSlicedWrites());
   }
 
   private void assertUndoRestoresAllRows(long deletedCount) {

@@ -27,6 +27,9 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
 
   private @Nullable RangeScan runningScan;
 
+  /** The end of the {@link SlicedWrites} that a scan has missed for. */
+  private @Nullable Promise<Unit> writesWait;
+
   MissCollector(TieredSession session) {
     this.session = session;
   }
@@ -49,6 +52,11 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    Promise<Unit> wait = session.findSlicedWritesWait(startKey, endKey);
+    if (wait != null) {
+      writesWait = wait;
+      return;
+    }
     runningScan = new RangeScan(startKey, endKey, descending, visitor);
     session.scanRange(runningScan, this);
     runningScan = null;
@@ -56,14 +64,20 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
 
   @Override
   public int getMissCount() {
-    return misses == null ? 0 : misses.size();
+    return (misses == null ? 0 : misses.size()) + (writesWait == null ? 0 : 1);
   }
 
   @Override
   public Promise<Unit> loadMisses() {
     List<Load> loads = getMisses();
+    Promise<Unit> wait = writesWait;
     misses = null;
-    return session.runLoads(loads).andFinally(() -> recordLoads(loads));
+    writesWait = null;
+    if (wait != null && loads.isEmpty()) {
+      return wait.then(_ -> session.awaitNextIteration());
+    }
+    Promise<Unit> loaded = session.runLoads(loads).andFinally(() -> recordLoads(loads));
+    return wait == null ? loaded : loaded.then(_ -> wait);
   }
 
   @Override

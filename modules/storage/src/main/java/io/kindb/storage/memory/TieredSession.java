@@ -5,11 +5,13 @@ import static io.kindb.storage.DiskSession.MISS;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.ReadStatistics;
+import io.kindb.storage.SortedWrites;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
@@ -48,6 +50,22 @@ public final class TieredSession implements StorageSession {
     }
   }
 
+  private final class SliceTarget implements SlicedWrites.Target {
+    @Override
+    public void applyWrite(byte[] key, byte @Nullable [] value) {
+      if (value == null) {
+        applyDelete(key);
+      } else {
+        applyPut(key, value);
+      }
+    }
+
+    @Override
+    public void writeBatch(int groupId, Runnable writes) {
+      TieredSession.this.writeBatch(groupId, writes);
+    }
+  }
+
   final DiskSession store;
   final WriteStamps writes;
   final ProbePolicy probes = new ProbePolicy();
@@ -62,6 +80,7 @@ public final class TieredSession implements StorageSession {
   private final GroupPreloader preloader;
   private final Map<Integer, EventLoop.Timer> evictionsByGroupId = new HashMap<>();
   private @Nullable GroupCache[] cachesByGroupId = {};
+  private @Nullable SlicedWrites slicedWrites;
   private boolean isWritingBatch;
   private long readCount;
   private long missCount;
@@ -138,6 +157,32 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public void put(byte[] key, byte[] value) {
+    discardSlicedWrite(key);
+    applyPut(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    discardSlicedWrite(key);
+    applyDelete(key);
+  }
+
+  @Override
+  public void writeInSlices(SortedWrites sortedWrites) {
+    applySlicedWrites(slicedWrites);
+    var started = new SlicedWrites(loop, sortedWrites, new SliceTarget());
+    slicedWrites = started;
+    started
+        .awaitCompletion()
+        .onValue(_ -> slicedWrites = started.equals(slicedWrites) ? null : slicedWrites);
+  }
+
+  @Override
+  public boolean hasSlicedWrites() {
+    return slicedWrites != null;
+  }
+
+  private void applyPut(byte[] key, byte[] value) {
     GroupCache cache = recordWrite(key);
     if (cache != null) {
       cache.applyPut(key, value, isWritingBatch);
@@ -145,8 +190,7 @@ public final class TieredSession implements StorageSession {
     store.put(key, value);
   }
 
-  @Override
-  public void delete(byte[] key) {
+  private void applyDelete(byte[] key) {
     GroupCache cache = recordWrite(key);
     if (cache != null) {
       cache.applyDelete(key);
@@ -163,6 +207,9 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {
+    if (slicedWrites != null) {
+      slicedWrites.discardRange(startKey, endKey);
+    }
     int lastGroupId = Storage.getGroupId(endKey);
     for (int groupId = Storage.getGroupId(startKey); groupId <= lastGroupId; groupId++) {
       writes.recordGroupWrite(groupId);
@@ -178,11 +225,13 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public void submit() {
+    applySlicedWrites(slicedWrites);
     store.submit();
   }
 
   @Override
   public void submitGroup(int groupId) {
+    applySlicedWrites(findSlicedWrites(groupId));
     store.submitGroup(groupId);
   }
 
@@ -194,6 +243,7 @@ public final class TieredSession implements StorageSession {
   /** The tier would take the loaded keys for absent, so the group leaves it. */
   @Override
   public GroupLoader openGroupLoader(int groupId) {
+    applySlicedWrites(findSlicedWrites(groupId));
     cancelEviction(groupId);
     evictGroup(groupId);
     writes.recordGroupWrite(groupId);
@@ -202,7 +252,24 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public StorageSnapshot createSnapshot(int groupId) {
+    applySlicedWrites(findSlicedWrites(groupId));
     return store.createSnapshot(groupId);
+  }
+
+  @Override
+  public StorageSnapshot createSnapshotWithoutSlicedWrites(int groupId) {
+    return store.createSnapshot(groupId);
+  }
+
+  /** Returns null unless a scan would have to apply more than a slice of writes first. */
+  @Nullable Promise<Unit> findSlicedWritesWait(byte[] startKey, byte[] endKey) {
+    return slicedWrites != null && slicedWrites.exceedsSlice(startKey, endKey)
+        ? slicedWrites.awaitCompletion()
+        : null;
+  }
+
+  Promise<Unit> awaitNextIteration() {
+    return Slices.awaitNextIteration(loop);
   }
 
   /** Completes when all {@code loads} have their results. */
@@ -215,6 +282,9 @@ public final class TieredSession implements StorageSession {
    * store is offered to the tier.
    */
   byte @Nullable [] findValue(byte[] key, StoreAccess access, boolean mayCache) {
+    if (slicedWrites != null && slicedWrites.groupId == Storage.getGroupId(key)) {
+      slicedWrites.applyRange(key, Bytes.computeSuccessor(key));
+    }
     readCount++;
     GroupCache cache = findCache(key);
     byte[] value = cache == null ? MISS : cache.findValue(key);
@@ -237,6 +307,9 @@ public final class TieredSession implements StorageSession {
     byte[] endKey = scan.getEndKey();
     if (Bytes.ORDER.compare(startKey, endKey) >= 0) {
       return;
+    }
+    if (slicedWrites != null) {
+      slicedWrites.applyRange(startKey, endKey);
     }
     GroupCache cache =
         Storage.getGroupId(startKey) == Storage.getGroupId(endKey) ? findCache(startKey) : null;
@@ -274,6 +347,22 @@ public final class TieredSession implements StorageSession {
       writes.recordKeyWrite(key);
     }
     return cache;
+  }
+
+  private @Nullable SlicedWrites findSlicedWrites(int groupId) {
+    return slicedWrites != null && slicedWrites.groupId == groupId ? slicedWrites : null;
+  }
+
+  private static void applySlicedWrites(@Nullable SlicedWrites pendingWrites) {
+    if (pendingWrites != null) {
+      pendingWrites.applyAll();
+    }
+  }
+
+  private void discardSlicedWrite(byte[] key) {
+    if (slicedWrites != null && slicedWrites.groupId == Storage.getGroupId(key)) {
+      slicedWrites.discardRange(key, Bytes.computeSuccessor(key));
+    }
   }
 
   private void cancelEviction(int groupId) {

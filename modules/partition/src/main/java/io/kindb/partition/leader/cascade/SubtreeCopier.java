@@ -95,6 +95,8 @@ final class SubtreeCopier {
   private Promise<Boolean> copyBatch(byte[] endKey) {
     byte[] batchStartKey = startKey;
     long maxHeapBytes = reservedBytes;
+    // The snapshot would lack the sliced writes of a huge commit.
+    leadership.storage.submitGroup(leadership.getPartitionId());
     return leadership
         .readSnapshot(storage -> readBatch(storage, batchStartKey, endKey, maxHeapBytes))
         .then(

@@ -29,6 +29,9 @@ final class EvaluationProgress {
   @Nullable DeleteStager stager;
   DeleteEvaluator.@Nullable SlicedDeletes slicedDeletes;
 
+  /** That of the condition at {@link #checkedConditionCount}, if it needs several turns. */
+  @Nullable EntryRangeCheck rangeCheck;
+
   int checkedConditionCount;
   int countedWriteCount;
   private int turnItemCount;
@@ -44,6 +47,7 @@ final class EvaluationProgress {
   /** Begins again after the evaluation has dropped its rows. The staged ones stay valid. */
   void restart() {
     checkedConditionCount = 0;
+    rangeCheck = null;
     countedWriteCount = 0;
     deletedKeys.clear();
     slicedDeletes = null;

@@ -117,12 +117,26 @@ final class PrepareEvaluator {
     if (startIndex == conditionCount) {
       return null;
     }
+    if (progress.rangeCheck != null) {
+      return continueRangeCheck(request, progress.rangeCheck, progress, pending);
+    }
     int endIndex = progress.takeItems(startIndex, conditionCount);
     List<Condition> conditions =
         List.copyOf(
             progress.isSliced
                 ? request.conditions().subList(startIndex, endIndex)
                 : request.conditions());
+    Condition.NoEntries hugeRange = null;
+    for (int index = 0;
+        progress.isSliced && hugeRange == null && index < conditions.size();
+        index++) {
+      if (conditions.get(index) instanceof Condition.NoEntries range
+          && range.ignoredEntryKeys().size() > EvaluationProgress.MAX_TURN_ITEM_COUNT) {
+        hugeRange = range;
+        conditions = conditions.subList(0, index);
+        endIndex = startIndex + index;
+      }
+    }
     for (int index = 0; index < conditions.size(); ) {
       for (byte[] storedValue :
           readConditionRows(conditions.subList(index, conditions.size()), pending.getReader())) {
@@ -150,7 +164,39 @@ final class PrepareEvaluator {
           : new Evaluation.NeedsDiskRead();
     }
     progress.checkedConditionCount = endIndex;
-    if (endIndex < conditionCount) {
+    progress.rangeCheck = hugeRange == null ? null : new EntryRangeCheck(hugeRange);
+    return finishConditions(request, progress, pending);
+  }
+
+  /**
+   * Each slice looks for pending writers of the whole range, since one could be applied to the part
+   * that is already scanned.
+   */
+  private @Nullable Evaluation continueRangeCheck(
+      PartitionRequest.Prepare request,
+      EntryRangeCheck check,
+      EvaluationProgress progress,
+      PendingMutation pending) {
+    check.scanSlice(pending.getReader());
+    if (pending.hasMisses()) {
+      return new Evaluation.Unfinished(pending.getReader().loadMisses());
+    }
+    AbortReason reason =
+        check.isViolated() ? AbortReason.ENTRIES_EXIST : findPendingEntry(check.condition);
+    if (reason != null) {
+      return new Refused(reason, progress.checkedConditionCount);
+    }
+    if (check.isDone()) {
+      progress.rangeCheck = null;
+      progress.checkedConditionCount++;
+    }
+    return finishConditions(request, progress, pending);
+  }
+
+  /** Returns null if all conditions are checked, and otherwise ends the turn. */
+  private @Nullable Evaluation finishConditions(
+      PartitionRequest.Prepare request, EvaluationProgress progress, PendingMutation pending) {
+    if (progress.checkedConditionCount < request.conditions().size()) {
       return Evaluation.awaitNextTurn(leadership.context.loop());
     }
     if (progress.stager == null && !progress.deletesTree) {
@@ -275,9 +321,10 @@ final class PrepareEvaluator {
 
   private @Nullable AbortReason findEntryViolation(
       Condition.NoEntries condition, NonBlockingReader reader) {
-    if (condition.isViolatedIn(reader)) {
-      return AbortReason.ENTRIES_EXIST;
-    }
+    return condition.isViolatedIn(reader) ? AbortReason.ENTRIES_EXIST : findPendingEntry(condition);
+  }
+
+  private @Nullable AbortReason findPendingEntry(Condition.NoEntries condition) {
     byte[] endKey = Bytes.computePrefixEnd(condition.key());
     var pendingWriters = new ArrayList<LockOwner>(0);
     leadership.pendingWrites.collectOwners(condition.key(), endKey, Long.MAX_VALUE, pendingWriters);
