@@ -13,6 +13,6 @@ A read that finds its versions discarded pins its snapshot and continues.
 
 **Cost.** A RocksDB snapshot for up to 3 s at each such discard, and nothing without a recent barrier. The design entry has the measurements.
 
-**Open.** A retained state does not follow a leadership transfer. After another session's `TRUNCATE`, a cursor continues, but a REPEATABLE READ transaction's next statement on that table still gets 40001, as after any rewrite.
+**Open.** [A transfer](transfer-ended-a-young-snapshot.md) was handled later. After another session's `TRUNCATE`, a cursor continues, but a REPEATABLE READ transaction's next statement on that table still gets 40001, as after any rewrite.
 
 **Test.** `CascadeLimitTest.youngSnapshotOutlastsALargeCascade`, `YoungSnapshotTest` and `RetainedStateTest`, which catch six mutations.

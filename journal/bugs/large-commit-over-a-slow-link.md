@@ -1,13 +1,11 @@
-# A large commit over a slow link can fail
+# A large commit over a slow link failed
 
-**Found by** a model developer (cascades), who saw 40001 and 40003 in release 0.2.0 too. **Open.**
-
-**Symptom.** On three simulated nodes with links of 8 Mbit/s, four of five inserts of 400 rows of 10 kB got 40001 after 33 to 37 s. Five of one row of 4 MB succeeded, in 5 to 24 s.
-
-**Cause.** Prepares and log entries are sent whole, and heartbeats wait behind them. The log shows links that go down and up throughout, and the commit ends with an overdue vote.
-
-**No fix was attempted.** It needs fragments for all large messages, as snapshots have, or timeouts that follow a link's progress. Either changes failure detection for every request.
-
-**The limit.** With five seeds each, that insert succeeded once at 8 Mbit/s, and always at 16, 32, 50 and 100 Mbit/s. The manual states it under degraded nodes.
-
-**Test.** `SlowLinkCommitTest.largeCommitSucceeds` is expected to fail.
+- **Found by:** A model developer (cascades), who saw 40001 and 40003 in release 0.2.0 too.
+- **Symptom:** On three simulated nodes with links of 8 Mbit/s, four of five inserts of 400 rows of 10 kB got 40001 after 33 to 37 s.
+- **Causes:** A participant that had voted began its recovery after a second, and so aborted the prepares that were still arriving. The gateway sent a prepare again after 3 s. Heartbeats waited behind large frames, so links went down.
+- **Fix:** A prepare states the time that its transaction's rows need at 500 kB/s, up to 15 s, and both timeouts are that much longer. Each part of a frame of 16 KiB or more is a sign of life.
+  Without the first, the inserts of 4 and of 400 rows both fail. Without the second, that of 4 rows does. Fragments for all large messages were not needed.
+- **Measured:** All 56 simulated inserts succeeded: 4 and 8 MB in 1, 4 or 400 rows and 4 MB in 20,000, with and without a UNIQUE column, in four seeds. Those of 400 rows and 4 MB took 2.1 to 2.7 s, and single rows of 8 MB up to 20 s.
+- **Cost:** A field of the prepare, from cluster version 6. If a gateway pauses or is cut off, its commit keeps its locks 2 s longer for each MB. A closed connection or a new leader still starts the recovery at once.
+- **Limit:** A vote must arrive within 25 s. The estimate counts whole rows and index entries, but neither patches nor the old rows of a change log.
+- **Test:** `SlowLinkCommitTest`.

@@ -2,6 +2,7 @@ package io.kindb.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.testing.ExpectedFailure;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -197,6 +198,20 @@ class RetainedStateTest extends PartitionTestBase {
     List<byte[]> keys = List.of(createChild(CHILD_COUNT - 1, 1).key());
     assertThat(partition.call(new PartitionRequest.GetRows(TAG, PINNED, keys)))
         .isInstanceOf(PartitionResponse.Rows.class);
+  }
+
+  /** A dropped relation stands for the ranges of entries that a wide cascade removes. */
+  @Test
+  @ExpectedFailure("only subtrees wait for a postponed transfer, which therefore has a time limit")
+  void continuedRangeRemovalsEndNoSnapshotAtATransfer() {
+    for (int second = 0; second < 7; second++) {
+      commit(insertParent(ALONE, 10 + second, 0));
+      closeBarrier(openBarrier());
+      dropRelation(TestPartition.PARENTS);
+
+      assertThat(partition.admitTransfer()).as("second=%d", second).isFalse();
+      partition.runFor(1);
+    }
   }
 
   @Test

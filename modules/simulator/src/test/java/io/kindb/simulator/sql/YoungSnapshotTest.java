@@ -68,19 +68,19 @@ class YoungSnapshotTest extends TwoClientTestBase {
     createItems("workspace_id, id");
     client.query("INSERT INTO workspaces SELECT generate_series(2, 12)");
     for (int id = 1; id <= 12; id++) {
-      client.query("INSERT INTO items SELECT %d, generate_series(1, 1100), 'x'".formatted(id));
+      client.query("INSERT INTO items SELECT %d, generate_series(1, 2000), 'x'".formatted(id));
     }
     simulation.runFor(5_000);
 
     for (int id = 1; id <= 12; id++) {
-      otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM workspaces");
+      otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM workspaces WHERE id = 1");
       client.query("DELETE FROM workspaces WHERE id = " + id);
       for (int index = 0; index < cluster.getNodeCount(); index++) {
         cluster.getNode(index).setPhase(index == id % 3 ? NodePhase.RUNNING : NodePhase.WARMING_UP);
       }
       simulation.runFor(id % 2 == 0 ? 700 : 6_000);
 
-      assertThat(countRows("items")).isEqualTo(1_100L * (13 - id));
+      assertThat(countRows("items")).isEqualTo(2_000L * (13 - id));
       otherClient.query("COMMIT");
     }
   }

@@ -1,0 +1,11 @@
+# A leadership transfer lost the rows of a removed range
+
+- **Found by:** The model developer of [retained states](../design/retained-states.md), who left an expected failure.
+- **Symptom:** A reader got 40001 if, in its snapshot's first second, a cascade removed a key range and that partition's leadership was transferred.
+- **Cause:** Only the old leader had the storage snapshot with those rows.
+- **Fix:** A leader postpones a transfer while a retained state precedes a range removal, and removes no subtree meanwhile.
+- **Rejected without a trial:** A storage snapshot on every follower, which a replica that has just moved would lack. Pins at the former leader, which would have to follow the successor's commits.
+- **Cost:** Such a transfer, and the partition's next large co-located cascades, wait for about 3 to 5 s. A dropped table or index counts as a range too. A stopping node waits 4 s for its handovers instead of 2.
+- **Open:** The delay ends after 5 s, so that a degraded node still gives up the partition. A wide cascade that keeps removing ranges of entries beside new snapshots can outlast it (`RetainedStateTest.continuedRangeRemovalsEndNoSnapshotAtATransfer`). So can over 4 MiB of single rows, as before.
+- **Test:** `YoungSnapshotTest.transactionsOutlastRangeRemovalsAndTransfers`. Its first version passed without the fix: the delete's own commit removed some of its 1,100 rows, and too few remained for a range.
+  The expected failure forced a transfer without asking the leader, so `RetainedStateTest.transferAwaitsThePinOfARetainedRange` replaces it.
