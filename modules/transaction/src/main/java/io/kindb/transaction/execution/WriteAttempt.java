@@ -15,6 +15,7 @@ import io.kindb.kvclient.IndexWork;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.StatementWaits.Phase;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.AbortReason;
@@ -339,6 +340,7 @@ final class WriteAttempt {
     if (scope.buffer().getReservedBytes() > 0) {
       TransactionSize.checkPrepareSizes(request);
     }
+    settings.waits().startPhase(Phase.COMMIT);
     return state
         .getPermitClient()
         .runCommit(request, () -> sendAttempt(request), settings.cancellation()::throwIfCancelled)
@@ -392,7 +394,11 @@ final class WriteAttempt {
 
     return cascadeRoots.isEmpty()
         ? Promise.done()
-        : new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots);
+        : settings
+            .waits()
+            .measureWait(
+                Phase.CASCADE,
+                new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots));
   }
 
   /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */
