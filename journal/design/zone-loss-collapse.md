@@ -47,6 +47,11 @@ Barriers with an arbiter expired almost only in partitions that had a new leader
 Six of the 48 nodes accepted SQL up to 30 s after the others. In an earlier run such nodes had found their peers serving, and warmed up. Those peers had no more compiled code than they had, and needed their capacity.
 A node now warms up only if its peers served before its process began. That was not measured on machines. The model recovered from a power loss of 6 s within 18 s, beside 15 blocks a second, so it shows no further mechanism.
 
+## A flaw of the measurement
+
+A request counts in the second that scheduled it, and `scripts/measure-cluster` killed all nodes directly after the phase of the zone's return. In a rehearsal on four local nodes, that phase therefore had 540 requests of over a second and a maximum of 12.8 s, all in its last second.
+Its other seconds had 0.24 s at most. The 36 s of the machines may have been such a request, but that does not explain their earlier slow ones. Each fault now follows a phase of its own.
+
 ## Wrong guesses, and what was not built
 
 - I read the code for timeouts that add up, requests that stay queued for a dead node, and prepared transactions without a gateway. The model's logs showed none of them as a main cause.

@@ -2,7 +2,6 @@ package io.kindb.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.testing.ExpectedFailure;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -14,6 +13,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -73,7 +73,8 @@ class YoungSnapshotTest extends TwoClientTestBase {
     simulation.runFor(5_000);
 
     for (int id = 1; id <= 12; id++) {
-      otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM workspaces WHERE id = 1");
+      otherClient.query(
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM workspaces WHERE id = 1");
       client.query("DELETE FROM workspaces WHERE id = " + id);
       for (int index = 0; index < cluster.getNodeCount(); index++) {
         cluster.getNode(index).setPhase(index == id % 3 ? NodePhase.RUNNING : NodePhase.WARMING_UP);
