@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
@@ -82,13 +83,17 @@ record DefinitionUpgrade(
     return upgrades;
   }
 
-  /** As {@link #listUpgrades}, for the indexes of release 0.4.0 that compute with text search. */
-  static List<DefinitionUpgrade> listSearchUpgrades(Table table) {
+  /**
+   * As {@link #listUpgrades}, for the indexes of release 0.4.0 that compute with text search. A bulk load needs its table unchanged, so
+   * those of a hidden database wait until it is readable.
+   */
+  static List<DefinitionUpgrade> listSearchUpgrades(Catalog catalog, Table table) {
     return table.indexes().stream()
         .filter(
             index ->
                 index.state() == ElementState.PUBLIC
-                    && ChangedExpressions.affectsSearchIndex(index.expressions()))
+                    && ChangedExpressions.affectsSearchIndex(index.expressions())
+                    && DatabaseLock.isReadable(catalog, table))
         .map(index -> createIndexUpgrade(table, index))
         .toList();
   }

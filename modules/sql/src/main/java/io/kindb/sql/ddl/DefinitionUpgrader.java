@@ -105,7 +105,7 @@ public final class DefinitionUpgrader {
   private void inspectCatalog() {
     Schema schema = schemas.findLatestSchema();
     if (schema != null
-        && (schema.getCatalog().tables().stream().anyMatch(DefinitionUpgrader::hasOlderDefinition)
+        && (schema.getCatalog().tables().stream().anyMatch(table -> hasOlderDefinition(schema.getCatalog(), table))
             || streamViewCandidates(schema).findAny().isPresent())) {
       loop.execute(this::startPolling);
     }
@@ -118,7 +118,7 @@ public final class DefinitionUpgrader {
         .filter(DefinitionUpgrade::mayHaveOutdatedNames);
   }
 
-  private static boolean hasOlderDefinition(Table table) {
+  private static boolean hasOlderDefinition(Catalog catalog, Table table) {
     return Stream.of(
                 table.indexes().stream()
                     .flatMap(index -> Stream.ofNullable(index.expressions()))
@@ -129,7 +129,7 @@ public final class DefinitionUpgrader {
                     .map(Column::defaultSemanticsVersion))
             .flatMap(Function.identity())
             .anyMatch(version -> version < IndexExpressions.SEMANTICS_VERSION)
-        || !DefinitionUpgrade.listSearchUpgrades(table).isEmpty();
+        || !DefinitionUpgrade.listSearchUpgrades(catalog, table).isEmpty();
   }
 
   private void startPolling() {
@@ -209,7 +209,7 @@ public final class DefinitionUpgrader {
         .filter(Table::isVisible)
         .flatMap(
             table ->
-                DefinitionUpgrade.listSearchUpgrades(table).stream()
+                DefinitionUpgrade.listSearchUpgrades(catalog, table).stream()
                     .filter(upgrade -> !hasFailed(table.id(), upgrade))
                     .map(
                         upgrade ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
 import java.util.List;
@@ -106,26 +107,28 @@ class DefinitionUpgradeTest {
         "(lower(label)) | 0"
       })
   void rebuildsASearchIndexOnceEvenAfterARename(String definition, int upgradeCount) {
-    fixture.executeStatements(
-        "ALTER TABLE items ADD query tsquery, ADD words tsvector; CREATE INDEX a ON items "
-            + definition);
-    editTable(
-        builder ->
-            builder.indexes.replaceAll(
-                index ->
-                    index.withExpressions(
-                        index
-                            .expressions()
-                            .withSemanticsVersion(IndexExpressions.SEMANTICS_VERSION))));
+    createReleasedIndex(definition);
     fixture.executeStatements("ALTER TABLE items RENAME label TO title");
 
-    List<DefinitionUpgrade> upgrades = DefinitionUpgrade.listSearchUpgrades(getTable());
+    List<DefinitionUpgrade> upgrades = listSearchUpgrades();
     assertThat(upgrades).hasSize(upgradeCount);
     assertThat(ChangedExpressions.affectsIndex(getTable().indexes().getFirst().expressions()))
         .isFalse();
     upgrades.forEach(upgrade -> fixture.editCatalog(getTable(), upgrade.edit()));
 
-    assertThat(DefinitionUpgrade.listSearchUpgrades(getTable())).isEmpty();
+    assertThat(listSearchUpgrades()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void rebuildsNoSearchIndexDuringABulkLoad(boolean allowsReads, int upgradeCount) {
+    createReleasedIndex("USING gin (to_tsvector('simple', label))");
+    int databaseId = getTable().namespace().databaseId();
+    fixture.editCatalog(
+        getTable(),
+        draft -> draft.putObject(new DatabaseLock(draft.allocateId(), databaseId, "a", allowsReads)));
+
+    assertThat(listSearchUpgrades()).hasSize(upgradeCount);
   }
 
   @Test
@@ -175,6 +178,25 @@ class DefinitionUpgradeTest {
     assertThat(getTable().checks())
         .singleElement()
         .matches(check -> check.id() == oldId && check.validated());
+  }
+
+  /** Creates an index as release 0.4.0 stored it. */
+  private void createReleasedIndex(String definition) {
+    fixture.executeStatements(
+        "ALTER TABLE items ADD query tsquery, ADD words tsvector; CREATE INDEX a ON items "
+            + definition);
+    editTable(
+        builder ->
+            builder.indexes.replaceAll(
+                index ->
+                    index.withExpressions(
+                        index
+                            .expressions()
+                            .withSemanticsVersion(IndexExpressions.SEMANTICS_VERSION))));
+  }
+
+  private List<DefinitionUpgrade> listSearchUpgrades() {
+    return DefinitionUpgrade.listSearchUpgrades(fixture.getCatalog(), getTable());
   }
 
   private void createOlderDefinitions(String sql) {

@@ -62,12 +62,7 @@ final class SliceAudit {
         schema.getTables().stream()
             .filter(table -> schema.findByNameOf(table.getTable()) == table)
             // A bulk load writes a row and its entries separately.
-            .filter(
-                table ->
-                    DatabaseLock.findLock(
-                            schema.getCatalog(), table.getTable().namespace().databaseId())
-                        .map(DatabaseLock::allowsReads)
-                        .orElse(true))
+            .filter(table -> DatabaseLock.isReadable(schema.getCatalog(), table.getTable()))
             .toList();
   }
 
