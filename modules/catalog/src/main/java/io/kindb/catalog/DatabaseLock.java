@@ -35,7 +35,9 @@ public record DatabaseLock(int id, int databaseId, String token, boolean allowsR
 
   /** Returns false while the database of {@code table} is hidden for a bulk load. */
   public static boolean isReadable(Catalog catalog, Table table) {
-    return findLock(catalog, table.namespace().databaseId()).map(DatabaseLock::allowsReads).orElse(true);
+    return findLock(catalog, table.namespace().databaseId())
+        .map(DatabaseLock::allowsReads)
+        .orElse(true);
   }
 
   /** Returns the lock of the database of {@code table}, or throws unless it has {@code token}. */

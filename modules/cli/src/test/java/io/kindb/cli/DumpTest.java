@@ -389,6 +389,37 @@ class DumpTest {
   }
 
   @Test
+  void dumpsChecksThatReadAPeriodicFieldOfTheClockAsNotValid() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (a time, b int, c date, CONSTRAINT time_of_day CHECK (a >= localtime),
+          CONSTRAINT cast_clock CHECK (a >= now()::time), CONSTRAINT weekday CHECK (b > extract(dow FROM current_date)),
+          CONSTRAINT past_year CHECK (b <= extract(year FROM now())), CONSTRAINT stored CHECK (extract(day FROM c) = 1));
+        INSERT INTO t VALUES ('24:00', 7, '2020-01-01')""");
+
+    restoreDump(createDump());
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
+        .isEqualTo("cast_clock=false past_year=true stored=true time_of_day=false weekday=false");
+  }
+
+  @Test
+  void testsSessionDependentChecksThatNameARelation() throws Exception {
+    runSql(
+        """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE TABLE t (a timestamptz, b oid, CONSTRAINT zoned CHECK (a::date = '2020-01-02' OR b = 'public.t'::regclass),
+          CONSTRAINT absolute CHECK (a > '2020-01-01' OR b = 'public.t'::regclass),
+          CONSTRAINT unresolved CHECK (a > '2020-01-01' AND b <> 't'::text::regclass));
+        INSERT INTO t VALUES ('2020-01-02 01:00', 0)""");
+
+    restoreDump(createDump());
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
+        .isEqualTo("absolute=true unresolved=false zoned=false");
+  }
+
+  @Test
   void dumpsACheckThatDependsOnTheIntervalStyleAsNotValid() throws Exception {
     runSql(
         """
@@ -401,6 +432,21 @@ class DumpTest {
 
     assertThat(dump).contains("\nP1D\n");
     assertThat(queryValue(CHECK_VALIDITY_QUERY)).isEqualTo("iso_style=false positive=true");
+  }
+
+  @Test
+  void dumpsACheckOnTheTextOfAComputedIntervalAsNotValid() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (a timestamp, b timestamp, c int, CONSTRAINT difference CHECK ((b - a)::text LIKE 'P%'),
+          CONSTRAINT product CHECK ((c * interval '1 day')::text LIKE 'P%'), CONSTRAINT sorted CHECK (a < b));
+        SET IntervalStyle = iso_8601;
+        INSERT INTO t VALUES ('2020-01-01', '2020-01-03', 1)""");
+
+    restoreDump(createDump());
+
+    assertThat(queryValue(CHECK_VALIDITY_QUERY))
+        .isEqualTo("difference=false product=false sorted=true");
   }
 
   /** {@code released_rows} has a row that satisfied all checks of {@code t} in release 0.4.0. */

@@ -83,7 +83,7 @@ final class DumpSnapshotReader {
 
   /**
    * Returns the query's first row under the {@code IntervalStyle} of a restore, or nothing after a
-   * data exception (SQLSTATE class 22).
+   * data exception (SQLSTATE class 22) or for a relation that this session cannot resolve.
    */
   <T> Optional<T> tryQueryRow(String query, RowMapper<T> mapper) throws SQLException {
     var session = new SqlSession(connection);
@@ -93,7 +93,8 @@ final class DumpSnapshotReader {
     try {
       result = Optional.of(queryRows(query, mapper).getFirst());
     } catch (SQLException exception) {
-      if (!String.valueOf(exception.getSQLState()).startsWith("22")) {
+      if (!String.valueOf(exception.getSQLState()).startsWith("22")
+          && !SqlSession.isUndefinedTable(exception)) {
         throw exception;
       }
     }

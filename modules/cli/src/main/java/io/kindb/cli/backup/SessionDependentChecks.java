@@ -32,9 +32,9 @@ final class SessionDependentChecks {
       SELECT concat('(SELECT ', quote_ident(attname), ' AS value FROM ', attrelid::regclass::text, ') AS domain_values')
       FROM pg_catalog.pg_attribute WHERE attnum > 0 AND atttypid =\s""";
 
-  /** The types whose text or equality depends on the session or the release. */
+  /** The types whose text, equality or difference's text depends on the session or the release. */
   private static final String UNSTABLE_TYPES_QUERY =
-      "SELECT oid FROM pg_catalog.pg_type WHERE format_type(CASE typtype WHEN 'd' THEN typbasetype ELSE oid END, NULL) ~ ' with time zone|^interval|^tsquery'";
+      "SELECT oid FROM pg_catalog.pg_type WHERE format_type(CASE typtype WHEN 'd' THEN typbasetype ELSE oid END, NULL) ~ ' time zone|^interval|^tsquery'";
 
   static final Pattern SEARCH_EXPRESSION = Pattern.compile("to_tsvector|tsquery|ts_rank");
 
@@ -47,15 +47,23 @@ final class SessionDependentChecks {
           "(?i)('[^']*+'|\"[^\"]*+\")|(?<time>(?:pg_catalog\\.)?\\b(?:(?:now|(?:clock|statement|transaction)_timestamp)\\(\\)|(?:current_date|current_timestamp|localtimestamp)\\b(?:\\(\\d\\))?))|"
               + CURRENT_AGE);
 
-  /** Matches whatever may read the clock or the time zone, apart from a column. */
+  /**
+   * Matches whatever may read the clock, the time zone or the {@code IntervalStyle}, apart from a
+   * column.
+   */
   private static final Pattern TIME_EXPRESSION =
       Pattern.compile(
-          "(?i)\\bnow\\(|current_(date|time)|localtime|_timestamp|timestamptz|timetz|time ?zone|\\bage\\(|date_trunc\\(|to_char\\(");
+          "(?i)\\bnow\\(|current_(date|time)|localtime|_timestamp|timestamptz|timetz|time ?zone|\\bage\\(|interval|date_trunc\\(|to_char\\(");
 
   /** Matches what the session of a restore may lack, or have with another value. */
   private static final Pattern SESSION_VALUE =
       Pattern.compile(
-          "(?i)'[^']*+'|(?<value>\\b(?:(?:current_(?:setting|database|schemas?|user)|session_user)\"?\\(|(?<!\")(?:current_(?:user|role|catalog|schema)|session_user|user)\\b))|\"[^\"]*+\"");
+          "(?i)'[^']*+'|(?<value>\\b(?:(?:current_(?:setting|database|schemas?|user)|session_user)\"?\\(|(?<!\")(?:current_(?:user|role|catalog|schema|time)|localtime|session_user|user)\\b))|\"[^\"]*+\"");
+
+  /** Matches what may take a field of a time that repeats, such as its hour or its weekday. */
+  private static final Pattern PERIODIC_FIELD =
+      Pattern.compile(
+          "(?i)(::|AS )time\\b|\\bto_char\\(|\\b(extract|date_part)\"?\\(\\W*+(?!(iso)?year|epoch)");
 
   /** {@code source} is the FROM item whose rows {@code expression} must accept. */
   private record Check(long oid, String source, String expression) {}
@@ -156,13 +164,11 @@ final class SessionDependentChecks {
     return oids;
   }
 
-  /** A check that names a relation may not resolve in the dump's session. */
   private static boolean dependsOnSession(String expression, boolean readsUnstableColumn) {
-    return !expression.contains("::regclass")
-        && (readsUnstableColumn
-            || TIME_EXPRESSION.matcher(expression).find()
-            || SEARCH_EXPRESSION.matcher(expression).find()
-            || readsSessionValue(expression));
+    return readsUnstableColumn
+        || TIME_EXPRESSION.matcher(expression).find()
+        || SEARCH_EXPRESSION.matcher(expression).find()
+        || readsSessionValue(expression);
   }
 
   static boolean readsClockOrSession(String expression) {
@@ -182,10 +188,12 @@ final class SessionDependentChecks {
 
   /**
    * Tests the rows now, and after 36,500 days, which stand for the time of any restore. Any row may
-   * fail a check that reads the user, the database or a setting.
+   * fail a check that reads the user, the database, a setting or a periodic field of the clock.
    */
   private static String formatViolation(Check check) {
-    if (readsSessionValue(check.expression)) {
+    if (readsSessionValue(check.expression)
+        || (readsClockOrSession(check.expression)
+            && PERIODIC_FIELD.matcher(check.expression).find())) {
       return "count(*) > 0";
     }
     String laterExpression =

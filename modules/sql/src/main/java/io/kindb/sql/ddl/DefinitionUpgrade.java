@@ -84,8 +84,8 @@ record DefinitionUpgrade(
   }
 
   /**
-   * As {@link #listUpgrades}, for the indexes of release 0.4.0 that compute with text search. A bulk load needs its table unchanged, so
-   * those of a hidden database wait until it is readable.
+   * As {@link #listUpgrades}, for the indexes of release 0.4.0 that compute with text search. A
+   * bulk load needs its table unchanged, so those of a hidden database wait until it is readable.
    */
   static List<DefinitionUpgrade> listSearchUpgrades(Catalog catalog, Table table) {
     return table.indexes().stream()

@@ -105,7 +105,8 @@ public final class DefinitionUpgrader {
   private void inspectCatalog() {
     Schema schema = schemas.findLatestSchema();
     if (schema != null
-        && (schema.getCatalog().tables().stream().anyMatch(table -> hasOlderDefinition(schema.getCatalog(), table))
+        && (schema.getCatalog().tables().stream()
+                .anyMatch(table -> hasOlderDefinition(schema.getCatalog(), table))
             || streamViewCandidates(schema).findAny().isPresent())) {
       loop.execute(this::startPolling);
     }

@@ -126,7 +126,8 @@ class DefinitionUpgradeTest {
     int databaseId = getTable().namespace().databaseId();
     fixture.editCatalog(
         getTable(),
-        draft -> draft.putObject(new DatabaseLock(draft.allocateId(), databaseId, "a", allowsReads)));
+        draft ->
+            draft.putObject(new DatabaseLock(draft.allocateId(), databaseId, "a", allowsReads)));
 
     assertThat(listSearchUpgrades()).hasSize(upgradeCount);
   }
