@@ -11,7 +11,8 @@ A restore also computes generated columns again, so their constraints can fail i
 A violated index, unique key or `NOT NULL` has no such form, so it is omitted and listed, with a failing exit status. Checks with the clock or a session value get the same rule, since 0.4.0 did not test them.
 A new dump has a comment that says it has tested its checks, and these stay strict.
 
-Backups restore stored rows and entries, and evaluate no expression.
+A backup holds stored rows and entries, so it opens as an upgrade does. After an upgrade of such rows, their deletes and cascades succeeded, and `kindb check` was clean.
+An undo skips and reports a row that fails a check now. Restoring it would break a validated constraint, and a repetition restores it once the check is dropped.
 
 **Rejected.** Deferring every check would accept damaged dumps. Editing the statements' text needs a parser for three forms, and the catalog already has the definitions.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.cli.client.SqlSession;
+import io.kindb.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -132,6 +133,16 @@ class ReleasedDumpTest {
 
     assertThat(result.exitStatus()).as(result.output()).isZero();
     assertThat(queryValue(ROW_COUNT_QUERY)).isEqualTo("2 2 2 2");
+  }
+
+  @Test
+  @ExpectedFailure("the dump lacks the generated value, and its expression now refuses the input")
+  void restoresARowWhoseGeneratedColumnNowRaisesAnError() throws Exception {
+    String dump =
+        readDumpWithValidPairs()
+            .replace("  day text,", "  day text, code oid GENERATED ALWAYS AS (n::oid) STORED,");
+
+    assertThat(restoreDump(dump).exitStatus()).isZero();
   }
 
   private static String readDump() throws IOException {

@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,22 @@ class InsertBatchTest extends TwoClientTestBase {
 
   @Test
   void auditRowsOfACascadeShareTheirRequests() {
+    assertCascadeSharesRequests();
+  }
+
+  @Test
+  @ExpectedFailure("a batch has the rows of one INSERT, and is written before any other")
+  void twoInsertsOfOneTriggerShareTheirRequests() {
+    client.query(
+        """
+        CREATE TABLE outbox (task_id int PRIMARY KEY);
+        CREATE OR REPLACE FUNCTION audit_task() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO audit (task_id) VALUES (OLD.id); INSERT INTO outbox VALUES (OLD.id); RETURN NULL; END'""");
+
+    assertCascadeSharesRequests();
+  }
+
+  private void assertCascadeSharesRequests() {
     int[] requestCount = {0};
     simulation.addCallObserver(
         (_, _, request, _) ->
