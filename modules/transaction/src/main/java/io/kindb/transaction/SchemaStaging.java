@@ -48,7 +48,7 @@ public interface SchemaStaging {
    * Carries out the cascades of the buffered deletes that reach {@code changedTableIds}, under the
    * present catalog. A partition would apply the published foreign keys to them.
    */
-  Promise<Unit> expandDeletes(Set<Integer> changedTableIds, Cancellation cancellation);
+  Promise<Unit> expandDeletes(Set<Integer> changedTableIds, StatementSettings settings);
 
   /**
    * Makes later statements run under {@code catalog}, and converts the buffered rows to it.

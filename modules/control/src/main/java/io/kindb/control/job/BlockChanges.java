@@ -236,7 +236,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   private Promise<Unit> applyStage(
       StatementStage stage, StatementSettings settings, Promise<Unit> cancellation) {
     return staging
-        .expandDeletes(stage.listExpandedTableIds(), settings.cancellation())
+        .expandDeletes(stage.listExpandedTableIds(), settings)
         .then(
             _ ->
                 Parallel.forEach(
@@ -327,7 +327,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
         .finishBackfills(settings)
         .then(
             _ ->
-                staging.expandDeletes(history.getLast().changedTableIds(), settings.cancellation()))
+                staging.expandDeletes(history.getLast().changedTableIds(), settings))
         .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
         .then(decision -> runCommitStage(running, decision, settings));
   }

@@ -116,7 +116,7 @@ final class TransactionBlock implements Transaction, NestingBlock {
               : prepareChecks(rows.getSchema(), kind, settings);
         };
     return migration
-        .expandDeletes(settings.cancellation())
+        .expandDeletes(settings)
         .then(_ -> new StatementRun<>(state, kind, settings, body).execute());
   }
 

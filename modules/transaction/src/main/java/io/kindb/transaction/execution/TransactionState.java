@@ -276,6 +276,11 @@ public final class TransactionState {
     restartable = isRestartable || isSoleStatementRunning;
   }
 
+  /** Applies to the lock waits that precede a statement's first attempt, or belong to DDL. */
+  public void setLockSettings(LockSettings settings) {
+    lockSettings = settings;
+  }
+
   /** Returns the time zone of the latest attempt's session. */
   public ZoneId getTimeZone() {
     return timeZone;

@@ -58,7 +58,7 @@ public final class Migration implements SchemaStaging {
     TableAccess access = body.describeAccess(schemas.selectSchema(CompletionMode.IN_BLOCK));
     // A backfill must not store references to rows that a buffered cascade deletes.
     Promise<Unit> expanded =
-        access.modification() == null ? Promise.done() : expandDeletes(settings.cancellation());
+        access.modification() == null ? Promise.done() : expandDeletes(settings);
     return expanded.then(_ -> getLockRule().prepareStatement(body, access, settings));
   }
 
@@ -88,18 +88,20 @@ public final class Migration implements SchemaStaging {
   }
 
   /** Completes when the deletes that reach a changed table need no tombstone. */
-  public Promise<Unit> expandDeletes(Cancellation cancellation) {
+  public Promise<Unit> expandDeletes(StatementSettings settings) {
     return schemas.isStaging()
-        ? expandDeletes(schemas.getChangedTableIds(), cancellation)
+        ? expandDeletes(schemas.getChangedTableIds(), settings)
         : Promise.done();
   }
 
   @Override
-  public Promise<Unit> expandDeletes(Set<Integer> tableIds, Cancellation cancellation) {
+  public Promise<Unit> expandDeletes(Set<Integer> tableIds, StatementSettings settings) {
     if (state.getBuffer().getSize() == 0) {
       return Promise.done();
     }
     Schema schema = schemas.getCurrent();
+    Cancellation cancellation = settings.cancellation();
+    state.setLockSettings(settings.lockSettings());
     return ReadRetries.runReads(
             state, cancellation, () -> state.expandCascades(schema, tableIds, cancellation))
         .map(_ -> replaceTombstones(schema, tableIds));
