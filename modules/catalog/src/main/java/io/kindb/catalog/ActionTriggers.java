@@ -25,6 +25,23 @@ public final class ActionTriggers {
 
   private ActionTriggers() {}
 
+  /** Throws SQLSTATE 0A000 if a cascade into {@code table} would fire a trigger too late. */
+  public static void checkDeleteTriggers(Catalog catalog, Table table) {
+    for (Trigger trigger : Trigger.selectTriggers(table, Trigger.Event.DELETE, Set.of())) {
+      if (trigger.isBefore()
+          && Routine.getRoutine(catalog, trigger.routineId()).computeAccess(catalog)
+              != Routine.Access.NONE) {
+        throw SqlException.createUnsupported(
+                "a cascade to the BEFORE DELETE trigger \"%s\", which reads or writes tables,"
+                    .formatted(trigger.name()))
+            .withField(
+                SqlException.Field.HINT,
+                "Delete the rows of \"%s\" first, or use an AFTER trigger."
+                    .formatted(table.name()));
+      }
+    }
+  }
+
   /**
    * Returns the tables with triggers that only the transaction can run, and which the actions of a
    * change of {@code table} can reach.

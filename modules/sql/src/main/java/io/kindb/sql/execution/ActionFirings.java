@@ -156,20 +156,7 @@ final class ActionFirings {
   private Promise<Unit> fireForDelete(TableSchema table, @Nullable Object[] oldValues) {
     List<Trigger> triggers =
         Trigger.selectTriggers(table.getTable(), Trigger.Event.DELETE, Set.of());
-    for (Trigger trigger : triggers) {
-      if (trigger.isBefore()
-          && Routine.getRoutine(frame.getCatalog(), trigger.routineId())
-                  .computeAccess(frame.getCatalog())
-              != Routine.Access.NONE) {
-        throw SqlException.createUnsupported(
-                "a cascade to the BEFORE DELETE trigger \"%s\", which reads or writes tables,"
-                    .formatted(trigger.name()))
-            .withField(
-                SqlException.Field.HINT,
-                "Delete the rows of \"%s\" first, or use an AFTER trigger."
-                    .formatted(table.getTable().name()));
-      }
-    }
+    ActionTriggers.checkDeleteTriggers(frame.getCatalog(), table.getTable());
     var firing = new Firing(table, triggers, Trigger.Event.DELETE, oldValues, null, Set.of());
     return fireBefore(firing).then(_ -> routines.queueAfter(firing));
   }

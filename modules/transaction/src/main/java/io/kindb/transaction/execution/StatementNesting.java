@@ -3,7 +3,11 @@ package io.kindb.transaction.execution;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.ActionTriggers;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.LockTarget;
@@ -21,6 +25,7 @@ import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.ActionLog;
 import io.kindb.transaction.constraint.EarlyWrites;
+import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -228,8 +233,42 @@ final class StatementNesting implements NestedStatements {
     state.setActionLog(log);
     return Promise.start(
             () -> bufferWrites((write, writes) -> write.executeLastWrites(early, writes)))
+        .recover(
+            failure -> {
+              if (failure instanceof StatementFailure own
+                  && own.error.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION) {
+                checkCascadedParent(own.error, early.concatenateWrites(lastWrites));
+              }
+              return Promise.failed(failure);
+            })
         .then(_ -> recordActions(lastWrites, startSize, log).recover(StatementNesting::wrapFailure))
         .andFinally(() -> state.setActionLog(ActionLog.NONE));
+  }
+
+  /**
+   * The BEFORE DELETE trigger of a row that a cascade deletes may remove the reference of {@code
+   * violation}, but has not fired yet. So its refusal takes precedence.
+   */
+  private void checkCascadedParent(SqlException violation, List<RowWrite> ownWrites) {
+    for (int tableId : watchedTableIds) {
+      TableSchema parent = attempt.schema.getTable(tableId);
+      if (parent.getChildEdges().stream().anyMatch(edge -> isViolatedKey(edge, violation))
+          && ownWrites.stream().noneMatch(write -> write.table().getId() == tableId)
+          && ownWrites.stream()
+              .filter(RowWrite.Delete.class::isInstance)
+              .map(RowWrite::table)
+              .distinct()
+              .anyMatch(root -> Edges.listCascadedTableIds(root).contains(tableId))) {
+        Table table = parent.getTable();
+        ActionTriggers.checkDeleteTriggers(
+            attempt.schema.getCatalog(table.namespace().databaseId()), table);
+      }
+    }
+  }
+
+  private static boolean isViolatedKey(Edge edge, SqlException violation) {
+    return edge.getForeignKey().name().equals(violation.getFields().get(SqlException.Field.CONSTRAINT))
+        && edge.getChild().getTable().name().equals(violation.getFields().get(SqlException.Field.TABLE));
   }
 
   private Promise<Unit> bufferWrites(
