@@ -325,9 +325,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   private Promise<Unit> prepareCommit(BlockJob running, StatementSettings settings) {
     return staging
         .finishBackfills(settings)
-        .then(
-            _ ->
-                staging.expandDeletes(history.getLast().changedTableIds(), settings))
+        .then(_ -> staging.expandDeletes(history.getLast().changedTableIds(), settings))
         .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
         .then(decision -> runCommitStage(running, decision, settings));
   }

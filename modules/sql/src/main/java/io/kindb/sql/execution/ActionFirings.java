@@ -3,7 +3,6 @@ package io.kindb.sql.execution;
 import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ReferentialAction;
-import io.kindb.catalog.Routine;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;

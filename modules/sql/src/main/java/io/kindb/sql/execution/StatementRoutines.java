@@ -1,6 +1,7 @@
 package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
@@ -8,6 +9,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -122,6 +124,7 @@ final class StatementRoutines {
       return Promise.done();
     }
     return lastCall
+        .then(_ -> fireBeforeForeignKeys())
         .then(_ -> frame.getNestedStatements().applyWrites())
         .then(new ActionFirings(frame, this, runner)::fireTriggers)
         .then(
@@ -135,6 +138,29 @@ final class StatementRoutines {
                   ? runner.runWithInsertBatch(frame, firings)
                   : firings.get();
             });
+  }
+
+  /** Fires the {@link EarlyTriggers} of the statement's own rows, and keeps the others queued. */
+  private Promise<Unit> fireBeforeForeignKeys() {
+    if (!EarlyTriggers.canObserveOrder(frame.getCatalog(), runner.getUse(), afterFirings)) {
+      return Promise.done();
+    }
+    List<Firing> firings = List.copyOf(afterFirings);
+    afterFirings.clear();
+    return Batches.forEachSerially(
+        firings,
+        firing -> {
+          Map<Boolean, List<Trigger>> triggersByEarliness =
+              firing.triggers().stream().collect(partitioningBy(EarlyTriggers::isEarly));
+          List<Trigger> laterTriggers = requireNonNull(triggersByEarliness.get(false));
+          if (!laterTriggers.isEmpty()) {
+            afterFirings.add(firing.withTriggers(shareTriggerList(laterTriggers)));
+          }
+          return Batches.forEachSerially(
+                  requireNonNull(triggersByEarliness.get(true)),
+                  trigger -> runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE))
+              .then(_ -> recordFiring());
+        });
   }
 
   /** Completes in a later turn if this one is used up, since a trigger may need no request. */

@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.Table;
-import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
@@ -267,8 +267,13 @@ final class StatementNesting implements NestedStatements {
   }
 
   private static boolean isViolatedKey(Edge edge, SqlException violation) {
-    return edge.getForeignKey().name().equals(violation.getFields().get(SqlException.Field.CONSTRAINT))
-        && edge.getChild().getTable().name().equals(violation.getFields().get(SqlException.Field.TABLE));
+    return edge.getForeignKey()
+            .name()
+            .equals(violation.getFields().get(SqlException.Field.CONSTRAINT))
+        && edge.getChild()
+            .getTable()
+            .name()
+            .equals(violation.getFields().get(SqlException.Field.TABLE));
   }
 
   private Promise<Unit> bufferWrites(
