@@ -7,7 +7,12 @@ import io.kindb.runtime.NodeAddress;
 public interface Transport {
   /** One end of a connection. It is used on the loop that owns the connection. */
   interface Link {
-    /** Sends a copy of the first {@code length} bytes of {@code frame}. */
+    int MAX_COPIED_FRAME_BYTES = 32 << 20;
+
+    /**
+     * Sends the first {@code length} bytes of {@code frame}. The caller may change the array
+     * afterwards, unless {@code length} exceeds {@link #MAX_COPIED_FRAME_BYTES}.
+     */
     void sendFrame(byte[] frame, int length);
 
     /**

@@ -18,12 +18,12 @@ final class FrameDecoder {
   private int filledBytes;
 
   static ByteBuf encodeFrame(ByteBufAllocator allocator, byte[] content, int length) {
-    return allocator
-        .ioBuffer(HEADER_SIZE_BYTES + length)
-        .writeInt(length)
-        .writeInt(~length)
-        .writeInt(computeChecksum(content, length))
+    return writeHeader(allocator.ioBuffer(HEADER_SIZE_BYTES + length), content, length)
         .writeBytes(content, 0, length);
+  }
+
+  static ByteBuf writeHeader(ByteBuf target, byte[] content, int length) {
+    return target.writeInt(length).writeInt(~length).writeInt(computeChecksum(content, length));
   }
 
   /**

@@ -38,6 +38,7 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   protected final TcpTransport transport;
   protected final Handshake handshake;
   private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameWriter writer = new FrameWriter();
   private final MemoryReservation backlogMemory;
   private volatile long backlogBytes;
   private boolean isBacklogUpdateScheduled;
@@ -119,7 +120,8 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   @SuppressWarnings("FutureReturnValueIgnored")
   private void updateBacklogMemory() {
     ChannelOutboundBuffer buffer = getChannel().unsafe().outboundBuffer();
-    backlogMemory.forceResize(buffer == null ? 0 : buffer.totalPendingWriteBytes());
+    backlogMemory.forceResize(
+        buffer == null ? 0 : buffer.totalPendingWriteBytes() + writer.getQueuedBytes());
     backlogBytes = backlogMemory.getSizeBytes();
     if (backlogBytes > 0 && !isBacklogUpdateScheduled) {
       isBacklogUpdateScheduled = true;
@@ -142,18 +144,15 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void writeFrame(byte[] frame, int length) {
     unansweredBytes = 0;
-    Channel target = getChannel();
-    target.writeAndFlush(
-        FrameDecoder.encodeFrame(target.alloc(), frame, length), target.voidPromise());
+    writer.writeFrame(getChannel(), frame, length);
   }
 
   @Override
   public boolean hasCapacity(int byteCount) {
     MemoryBudget budget = transport.getMemoryBudget();
-    return byteCount < getChannel().bytesBeforeUnwritable()
+    return byteCount + writer.getQueuedBytes() < getChannel().bytesBeforeUnwritable()
         && (backlogBytes < GUARANTEED_BACKLOG_BYTES
             || budget.getUsage(MemoryClass.PEER_OUTPUT).reservedBytes() / 2
                 < budget.getShareBytes(MemoryClass.PEER_OUTPUT));

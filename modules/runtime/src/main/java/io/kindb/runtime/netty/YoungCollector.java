@@ -1,7 +1,6 @@
 package io.kindb.runtime.netty;
 
 import com.sun.management.GarbageCollectorMXBean;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -17,7 +16,14 @@ final class YoungCollector implements AutoCloseable {
   private static final int FILLER_BYTES = 256 << 10;
 
   private static final int TOUCHED_HEAP_DIVISOR = 12;
-  private static final long MAX_TOUCHED_BYTES = 256 << 20;
+
+  /**
+   * Only a larger heap holds a transaction whose messages and log entry take hundreds of megabytes.
+   */
+  private static final long MIN_LARGE_HEAP_BYTES = 1 << 30;
+
+  private static final int TOUCHED_LARGE_HEAP_DIVISOR = 3;
+  private static final long MAX_TOUCHED_BYTES = 1 << 30;
 
   private final List<GarbageCollectorMXBean> collectors;
   private final Semaphore requests = new Semaphore(0);
@@ -66,11 +72,16 @@ final class YoungCollector implements AutoCloseable {
     long maxHeapBytes = Runtime.getRuntime().maxMemory();
     // An array of a 512th of the heap is humongous, so it gets old regions of its own.
     int arrayBytes = (int) Math.clamp(maxHeapBytes / 512, 1 << 20, 32 << 20);
-    var arrays = new ArrayList<byte[]>();
-    long touchedBytes = Math.min(MAX_TOUCHED_BYTES, maxHeapBytes / TOUCHED_HEAP_DIVISOR);
-    while ((long) arrays.size() * arrayBytes < touchedBytes) {
+    long touchedBytes =
+        Math.min(
+            MAX_TOUCHED_BYTES,
+            maxHeapBytes / TOUCHED_HEAP_DIVISOR
+                + Math.max(0, maxHeapBytes - MIN_LARGE_HEAP_BYTES) / TOUCHED_LARGE_HEAP_DIVISOR);
+    // The arrays are garbage at once, so they cannot exhaust the heap. They keep their regions
+    // until
+    // the next collection.
+    for (long byteCount = 0; byteCount < touchedBytes; byteCount += arrayBytes) {
       filler = new byte[arrayBytes];
-      arrays.add(filler);
     }
   }
 

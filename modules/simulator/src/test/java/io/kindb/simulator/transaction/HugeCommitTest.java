@@ -2,6 +2,7 @@ package io.kindb.simulator.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.state.Effect;
@@ -10,6 +11,8 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -123,6 +126,23 @@ class HugeCommitTest extends TwoClientTestBase {
 
     simulation.await(delete).requireSuccess();
     assertThat(countRows("files")).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("with a slot, one task encodes all old rows, and one on each replica logs them")
+  void noTaskCopiesAllRowsForASlot() {
+    client.query("SELECT pg_create_logical_replication_slot('idle', 'pgoutput')");
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var allocatedBytes = new ArrayList<Long>();
+    client.execute("DELETE FROM files");
+
+    simulation.runUntil(
+        () ->
+            allocatedBytes.add(threads.getCurrentThreadAllocatedBytes())
+                && IntStream.range(0, 3).anyMatch(this::hasSlicedWrites));
+
+    long applyingTaskBytes = allocatedBytes.removeLast() - allocatedBytes.getLast();
+    assertThat(applyingTaskBytes).isLessThan(ROW_COUNT * 150L);
   }
 
   @Test
