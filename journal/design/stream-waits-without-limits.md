@@ -19,6 +19,8 @@ The rejected options were reasoned about, and not built.
 
 **A wrong guess.** I expected the reuse of a deleted row's UNIQUE value to be the usual cause of a join. That write waits for the row's tombstone. Only a delayed row without one, such as the parent of a cascade's root, can be reused.
 
+**A bug of the first version.** It took the end of a tombstone for a change from before the upgrade, so any other cascade's end also ended a wait. 100 simulator seeds and 5,100 compared cases missed that. A subscriber that enforced its keys found it, under two clients that deleted and reused keys (`JoinedTransactionTest.waitOutlastsTheEndOfAnotherCascade`).
+
 ## On real processes
 
 One node of 1 GB and a PostgreSQL 15 subscriber that enforced all keys as NO ACTION shared three CPUs. Each figure is from one run.

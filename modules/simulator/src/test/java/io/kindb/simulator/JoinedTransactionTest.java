@@ -125,6 +125,23 @@ class JoinedTransactionTest extends SlotTestBase {
   }
 
   @Test
+  void waitOutlastsTheEndOfAnotherCascade() {
+    SimulatedConnection locker = cluster.connect(2);
+    locker.query("BEGIN; SELECT * FROM comments FOR UPDATE");
+    connection.query("SET cascade_wait = 0");
+    connection.query("DELETE FROM projects");
+    simulation.runFor(1_000);
+    connection.query("UPDATE users SET id = 4");
+    connection.query("INSERT INTO projects VALUES (7); INSERT INTO tasks VALUES (8, 7)");
+    connection.query("BEGIN; DELETE FROM projects; COMMIT");
+    simulation.runFor(1_000);
+    locker.query("COMMIT");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1))).containsSubsequence(CASCADE_AND_UPDATE);
+  }
+
+  @Test
   void streamAdvancesWhileEachWaitOverlapsTheNext() {
     SlotReader reader = openSlot(1);
     var sentLsns = new ArrayList<Long>();

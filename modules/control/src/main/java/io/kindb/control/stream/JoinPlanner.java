@@ -2,6 +2,7 @@ package io.kindb.control.stream;
 
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.control.stream.DeleteDelayer.EarlyRelease;
+import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
@@ -80,7 +81,7 @@ final class JoinPlanner {
               }
               // A node of the previous release, which sends no joined transaction and does not end
               // a table's copy before one, may serve a slot until the upgrade is finished.
-              if (!source.changes().getFirst().followsUpgrade()) {
+              if (precedesUpgrade(source.changes().getFirst())) {
                 delayer.forgetEarlyReleases();
               }
               EarlyRelease release = delayer.takeEarlyRelease();
@@ -137,6 +138,11 @@ final class JoinPlanner {
       }
     }
     return lsn;
+  }
+
+  /** The end of a tombstone never states its cluster version, and opens no wait by itself. */
+  private static boolean precedesUpgrade(CommittedChange change) {
+    return !change.followsUpgrade() && change.endedTombstoneKeys().isEmpty();
   }
 
   private static boolean mayRemoveParent(Change change) {
