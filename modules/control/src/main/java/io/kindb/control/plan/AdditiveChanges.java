@@ -215,10 +215,10 @@ final class AdditiveChanges {
   /** A write depends on a domain only through the copy in its column. */
   private static boolean keepsObject(CatalogObject base, @Nullable CatalogObject target) {
     return switch (base) {
-      case Role _, View _, Publication _, Domain _, CopyMark _ -> true;
+      case Role _, Publication _, Domain _, CopyMark _ -> true;
       case EnumType type ->
           target instanceof EnumType extended && extended.labels().containsAll(type.labels());
-      case Routine _, NamespaceEntry _, DatabaseEntry _, DatabaseLock _ -> base.equals(target);
+      case Routine _, View _, NamespaceEntry _, DatabaseEntry _, DatabaseLock _ -> base.equals(target);
     };
   }
 }

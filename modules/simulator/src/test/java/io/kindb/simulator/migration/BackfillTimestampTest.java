@@ -142,11 +142,14 @@ class BackfillTimestampTest extends TwoClientTestBase {
         "UPDATE tasks SET hours = 0 WHERE id = 1 AND updated_at = '1999-01-01'",
         "DELETE FROM tasks WHERE updated_at = '1999-01-01' AND id = 1",
         "BEGIN; INSERT INTO tasks (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET hours = 0 WHERE tasks.updated_at = '1999-01-01'; COMMIT",
+        "UPDATE tasks SET hours = 0 WHERE id = 1 AND is_untouched(1)",
         "UPDATE tasks SET hours = 0 WHERE id = 1 AND tasks::text LIKE '%1999-01-01%'",
         "UPDATE tasks SET hours = 0 WHERE id IN (SELECT id FROM tasks JOIN (VALUES (1, timestamptz '1999-01-01')) v (id, updated_at) USING (id, updated_at))",
         "INSERT INTO tasks (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET hours = 0 WHERE tasks.updated_at = '1999-01-01'"
       })
   void concurrentWriteThatReadsATimestampFollowsTheBlock(String write) {
+    client.query(
+        "CREATE FUNCTION is_untouched(int) RETURNS bool LANGUAGE sql STABLE AS $$SELECT updated_at = '1999-01-01' FROM tasks WHERE id = $1$$");
     client.query(BACKFILL);
     Promise<SqlResult> result = otherClient.execute(write);
     simulation.runFor(500);
@@ -206,6 +209,32 @@ class BackfillTimestampTest extends TwoClientTestBase {
 
     assertThat(countRows("tasks WHERE minutes = 0")).isOne();
     assertThat(client.query("SELECT DISTINCT updated_at FROM " + TOUCHED)).hasSize(1);
+  }
+
+  @Test
+  void cascadeThatDependsOnATimestampFollowsTheBlock() {
+    client.query(BACKFILL);
+    Promise<SqlResult> purge =
+        otherClient.execute(
+            "DELETE FROM projects WHERE id = 1 AND NOT EXISTS (SELECT FROM " + TOUCHED + ")");
+    simulation.runFor(500);
+    client.query("COMMIT");
+
+    assertThat(simulation.await(purge).requireSuccess().getRowCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE tasks SET hours = 0 WHERE id = 1 AND updated_at = '1999-01-01'",
+        "SELECT updated_at FROM tasks WHERE id = 1; UPDATE tasks SET hours = 0 WHERE id = 1"
+      })
+  void repeatableReadWriterThatReadsATimestampPrecedesTheBlock(String write) {
+    client.query(BACKFILL);
+    otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; %s; COMMIT".formatted(write));
+    client.query("COMMIT");
+
+    assertThat(countRows("tasks WHERE minutes = 0")).isOne();
   }
 
   @Test

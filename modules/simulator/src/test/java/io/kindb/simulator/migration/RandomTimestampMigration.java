@@ -38,6 +38,7 @@ final class RandomTimestampMigration {
           "UPDATE items SET amount = 71 WHERE id = %1$d AND updated_at = '1999-01-01'",
           "INSERT INTO items (id, amount) VALUES (1%1$d, 8); SELECT id FROM items WHERE id = %1$d AND updated_at = '1999-01-01'",
           "DELETE FROM items WHERE id = %1$d",
+          "DELETE FROM owners WHERE id = %1$d AND EXISTS (SELECT FROM items WHERE id = %1$d AND updated_at = '1999-01-01')",
           "DELETE FROM owners WHERE id = %1$d");
 
   private final RandomGenerator random;
@@ -80,7 +81,8 @@ final class RandomTimestampMigration {
   /** {@code writerNumber} starts at 1. */
   List<String> generateWriter(int writerNumber) {
     String write = drawElement(WRITES).formatted(writerNumber);
-    return random.nextBoolean() ? List.of(write) : List.of("BEGIN; " + write, "COMMIT");
+    String begin = drawElement(List.of("BEGIN; ", "BEGIN ISOLATION LEVEL REPEATABLE READ; "));
+    return random.nextBoolean() ? List.of(write) : List.of(begin + write, "COMMIT");
   }
 
   private String drawElement(List<String> elements) {

@@ -317,6 +317,21 @@ class TableLockRuleTest extends TwoClientTestBase {
   }
 
   @Test
+  void writeThatReadsAReplacedViewPrecedesOrFollowsTheBlock() {
+    client.query("CREATE VIEW rates AS SELECT 1 AS rate");
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query("INSERT INTO tasks SELECT 0, 0, rate FROM rates");
+    client.query("CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate");
+    Promise<SqlResult> insert = otherClient.execute("INSERT INTO tasks SELECT -1, 0, rate FROM rates");
+    simulation.runFor(500);
+    client.query("COMMIT");
+    simulation.await(insert).requireSuccess();
+
+    assertThat(client.query("SELECT points, first FROM tasks WHERE id < 1 ORDER BY id"))
+        .hasToString("[[2, null], [1, 1]]");
+  }
+
+  @Test
   void grantAltersNoTable() {
     client.query(
         "BEGIN; CREATE ROLE reader; GRANT SELECT ON tasks TO reader; SELECT FROM projects");
@@ -328,12 +343,11 @@ class TableLockRuleTest extends TwoClientTestBase {
   @Test
   void changeOfWhatNoTriggerUsesIsAdditive() {
     createRateTrigger();
-    client.query("CREATE VIEW report AS SELECT id FROM tasks");
     client.query(BEGIN + FIRST_BACKFILL);
-    otherClient.query("INSERT INTO tasks VALUES (0)");
+    otherClient.query("INSERT INTO tasks VALUES (0, 0, 1)");
     client.query(
         """
-        CREATE OR REPLACE VIEW report AS SELECT id, first FROM tasks;
+        CREATE VIEW report AS SELECT id, first FROM tasks;
         CREATE FUNCTION count_tasks(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
         COMMIT""");
 

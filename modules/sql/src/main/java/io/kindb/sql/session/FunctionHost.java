@@ -135,6 +135,7 @@ final class FunctionHost extends RoutineHost {
     Plan plan = bound.plan();
     if (!needsOwnSnapshot(plan)) {
       session.state.checkAccess(plan);
+      rows.getReads().recordTimestampReads(plan.timestampTableIds());
       return runPlan(bound, rows, request);
     }
 

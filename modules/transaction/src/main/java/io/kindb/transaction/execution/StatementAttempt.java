@@ -243,7 +243,8 @@ final class StatementAttempt implements RowAccess {
   }
 
   boolean writesTable(TableSchema table) {
-    return writes != null && writes.concernsTables(Set.of(table.getId()));
+    return writes != null
+        && (writes.concernsTables(Set.of(table.getId())) || writes.mayCascadeInto(table.getId()));
   }
 
   boolean sharesPatchLock() {

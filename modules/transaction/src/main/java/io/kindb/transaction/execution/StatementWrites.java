@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.transaction.TableAccess;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -141,6 +142,25 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   boolean concernsTables(Set<Integer> tableIds) {
     return writes.getUnbufferedTables().stream()
         .anyMatch(table -> tableIds.contains(table.getId()));
+  }
+
+  /** Returns whether the referential actions of the unbuffered writes may reach {@code tableId}. */
+  boolean mayCascadeInto(int tableId) {
+    record Cause(TableAccess.Kind kind, TableSchema table) {}
+    return writes.listUnbufferedWrites().stream()
+        .filter(
+            write ->
+                !(write instanceof RowWrite.Put put)
+                    || (put.oldRow() != null && put.oldRow().keyStamp() != put.row().keyStamp()))
+        .map(
+            write ->
+                new Cause(
+                    write instanceof RowWrite.Put ? TableAccess.Kind.UPDATE : TableAccess.Kind.DELETE,
+                    write.table()))
+        .distinct()
+        .map(cause -> new TableAccess.Modification(cause.kind, cause.table, _ -> true))
+        .anyMatch(
+            change -> new TableAccess(List.of(), change).listReachableTableIds().contains(tableId));
   }
 
   @Override

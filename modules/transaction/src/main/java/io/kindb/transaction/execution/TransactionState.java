@@ -119,12 +119,10 @@ public final class TransactionState {
   }
 
   /**
-   * Returns null if no read under {@code schema} can have to follow another session's block. One
-   * under REPEATABLE READ does not in PostgreSQL either.
+   * Returns null if no read under {@code schema} can have to follow another session's block.
    */
   @Nullable WriterReads findWriterReads(Schema schema) {
     if ((nestingBlock == null && schema.listTablesWithUnpublishedColumns().isEmpty())
-        || repeatableSnapshot != null
         || !transactionSchema.followsLatestVersion()
         || !gateway.clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS)) {
       return null;

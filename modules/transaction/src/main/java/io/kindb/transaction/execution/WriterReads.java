@@ -1,5 +1,7 @@
 package io.kindb.transaction.execution;
 
+import java.util.Collection;
+import io.kindb.transaction.constraint.PendingCascades;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -19,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The tables that one transaction reads while or after it writes a table with an unpublished
  * column. In PostgreSQL that write waits for the block that has added the column, and those reads
  * see the block's rows. Here they wait only if the block {@linkplain TableClaims writes such a
- * table}.
+ * table}. A referential action counts as a write.
+ *
+ * <p>Under REPEATABLE READ only the timestamps count, whenever they were read: in PostgreSQL too, the
+ * snapshot lacks the block's rows, but a write of a backfilled row fails.
  */
 final class WriterReads {
   private final TransactionState state;
@@ -30,6 +35,8 @@ final class WriterReads {
   /** Those of the statements that followed a write, and preceded every unpublished column. */
   private IntSet earlierTableIds = new IntArraySet();
 
+  private final IntSet repeatableTimestampIds = new IntArraySet();
+
   /** That of the last check. An idle transaction can miss all versions of a block. */
   private @Nullable Schema checkedSchema;
 
@@ -38,6 +45,14 @@ final class WriterReads {
   }
 
   void recordReads(StatementAttempt attempt) {
+    if (isRepeatableRead()) {
+      attempt
+          .getReads()
+          .getTimestampTableIds()
+          .forEach(id -> repeatableTimestampIds.add(TableClaims.getTimestampsId(id)));
+      statementTableIds.addAll(repeatableTimestampIds);
+      return;
+    }
     attempt.getReads().getReadTables().forEach(table -> statementTableIds.add(table.getId()));
     attempt
         .getReads()
@@ -63,9 +78,9 @@ final class WriterReads {
   /** Fails if a block that has committed since {@code previous} has claimed an earlier read. */
   private Promise<Unit> checkCommittedBlocks(Schema previous, Schema schema) {
     var results = new ArrayList<Promise<Boolean>>(0);
-    for (int writtenId : state.getBuffer().listChangedTableIds()) {
-      TableSchema earlier = previous.findTable(writtenId);
-      Table table = schema.getTable(writtenId).getTable();
+    for (TableSchema written : listBufferedTables(schema, schema.getTables())) {
+      TableSchema earlier = previous.findTable(written.getId());
+      Table table = written.getTable();
       int columnCount = earlier == null ? Integer.MAX_VALUE : earlier.getTable().columns().size();
       if (columnCount < table.columns().size()) {
         for (int tableId : earlierTableIds) {
@@ -75,6 +90,19 @@ final class WriterReads {
     }
     return Promise.all(results)
         .then(held -> held.contains(true) ? Promise.failed(createError()) : Promise.done());
+  }
+
+  /** Returns those of {@code tables} that the buffered writes or their cascades may change. */
+  private List<TableSchema> listBufferedTables(Schema schema, Collection<TableSchema> tables) {
+    var cascades = new PendingCascades(schema, state.getBuffer());
+    return tables.stream()
+        .filter(
+            table -> state.getBuffer().mayHaveChanges(table.getId()) || cascades.affectsRead(table))
+        .toList();
+  }
+
+  private boolean isRepeatableRead() {
+    return state.getRepeatableSnapshot() != null;
   }
 
   private static SqlException createError() {
@@ -95,8 +123,7 @@ final class WriterReads {
     }
     IntSet tableIds = statementTableIds;
     statementTableIds = new IntArraySet();
-    List<TableSchema> buffered =
-        tables.stream().filter(table -> state.getBuffer().mayHaveChanges(table.getId())).toList();
+    List<TableSchema> buffered = listBufferedTables(attempt.schema, tables);
     List<TableSchema> written =
         tables.stream()
             .filter(
@@ -144,14 +171,14 @@ final class WriterReads {
     return Promise.all(results).map(granted -> !granted.contains(false));
   }
 
-  /** A transaction that waits with earlier writes fails if the block needs their locks. */
+  /** A wait would fail a transaction under REPEATABLE READ, or one whose locks the block needs. */
   private Promise<Boolean> claimTable(TableSchema table, int otherTableId) {
     TableClaims claims = state.getTableClaims();
     return claims
         .tryClaimTable(table.getTable(), otherTableId, Claimant.CONCURRENT_WRITERS)
         .then(
             isGranted ->
-                !isGranted && otherTableId < 0 && state.getBuffer().getSize() > 0
+                !isGranted && otherTableId < 0 && (isRepeatableRead() || state.getBuffer().getSize() > 0)
                     ? claims.tryClaimTable(
                         table.getTable(), TableClaims.REPETITION_ID, Claimant.CONCURRENT_WRITERS)
                     : Promise.of(isGranted));
