@@ -18,3 +18,5 @@ So did a block that inserted into a table which those writers read, with or with
 **Cost.** Each online backfill reads one row of partition 1. The first attempt still fails, unless it begins with `LOCK TABLE`. If the migration is shortened to the online recipe after that failure, it locks its table once.
 
 **Test.** `TableLockRuleTest.retryOfABlockThatConcurrentWritesHaveFailedLocksItsTable`, `retryOfASlowBlockStaysOnline`.
+
+**Later.** The first attempt now [repeats the `UPDATE` under the lock](../design/backfill-repetition.md) after all. This fix remains for the backfills that cannot be repeated, so its tests use `RETURNING`.

@@ -29,3 +29,29 @@ A fix must change the state: a step that discards rows would wait until a majori
 
 **Tests.** `LostBackfillTest.unavailablePartitionDoesNotBlockTheOthers`, whose delete now follows the decommission, and the two cases of an abandoned partition.
 `unavailablePartitionDoesNotBlockWritesToTheOthers` deletes before the decommission, and is expected to fail.
+
+## Why no fence can accept the writes
+
+The proposal was a fence for each partition: the reachable ones serve at once, and the absent one, P, passes its fence when it returns.
+
+**Assumptions.** A store may have lost any end of its WAL, and its image may be older than the lost changes. An acknowledged write must survive unless it was in a lost end. So P, if it is intact, must keep its rows.
+
+**Claim.** No rule acknowledges writes to a table while P is absent, and keeps both them and P's rows. Take a table `t (id, b text)` with rows in P and elsewhere, and two histories:
+
+1. All nodes, P too, have lost a `CREATE INDEX`. The images show it.
+2. That index was followed by `ALTER TABLE t ALTER b TYPE int USING b::int / 10`. P is intact, and has deleted the source rows. The others have lost both changes, and their images show only the index.
+
+The reachable disks are the same in both, and P sends nothing. So a rule that acknowledges `INSERT INTO t VALUES (k, 'x')` in the first history does so in the second. When P returns there, `t` must have one definition:
+
+| Definition | What is lost |
+|---|---|
+| The new one | The acknowledged row, since `'x'` has no integer. An update that can be converted is no safer: the second history may as well end with `DROP COLUMN b`, or with a `CHECK` that the row violates |
+| The old one | P's rows, since `b / 10` has no inverse. That was the loss of 24 of 100 rows above |
+
+A fence acts only when P returns, which is after the acknowledgement, so it can only choose a row of that table. Refusing `t` from then on keeps the bytes of both, but leaves two versions of one table for the operator to merge.
+Every table can be `t`, since the reachable nodes know nothing about the later change. The two tests are these histories: one demands a write, and the other that it is refused.
+
+**What would escape the proof.** Only a stronger assumption: that some reachable image is at least as new as every partition. A majority of the voters would have to sync each catalog version before its rollout, and writes would be accepted on the tables that are equal in the log and in that image.
+That is false for a store whose files were copied one after another, which the documented recovery accepts, and for every store of 0.4.0. The operator's `kindb decommission` supplies the missing fact instead: that P's rows may be lost.
+
+**The same limit without the wait.** If no reachable image is ahead of the log, nothing shows a lost change, and the cluster accepts writes. By the argument above, a rewrite that only P has can then hide them when it returns. That is inferred from the code, and untested.

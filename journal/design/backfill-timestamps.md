@@ -33,4 +33,4 @@ Each backfilled row takes 20 more bytes until its next write. A block that updat
 
 ## Not solved
 
-A timestamp column that already has an index needs both entries until the decision, and then the removal of one. Such a backfill is still locked and buffered.
+A timestamp column that already has an index needs both entries until the decision, and then the removal of one. Such a backfill was locked and buffered, until the block learned to [replace the index](../bugs/indexed-timestamp-locked-a-backfill.md).

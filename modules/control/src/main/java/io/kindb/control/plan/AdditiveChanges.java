@@ -218,7 +218,8 @@ final class AdditiveChanges {
       case Role _, Publication _, Domain _, CopyMark _ -> true;
       case EnumType type ->
           target instanceof EnumType extended && extended.labels().containsAll(type.labels());
-      case Routine _, View _, NamespaceEntry _, DatabaseEntry _, DatabaseLock _ -> base.equals(target);
+      case Routine _, View _, NamespaceEntry _, DatabaseEntry _, DatabaseLock _ ->
+          base.equals(target);
     };
   }
 }

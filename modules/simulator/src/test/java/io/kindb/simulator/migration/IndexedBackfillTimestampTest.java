@@ -27,6 +27,8 @@ class IndexedBackfillTimestampTest extends BackfillTimestampTest {
       assertThat(countRows("tasks WHERE updated_at = '%s'".formatted(group.getFirst())))
           .isEqualTo(group.getLast());
     }
+    simulation.runFor(2_000);
+    assertThat(cluster.listAbandonedRelationIds()).isEmpty();
   }
 
   @Test

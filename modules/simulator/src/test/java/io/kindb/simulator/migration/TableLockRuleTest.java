@@ -322,7 +322,8 @@ class TableLockRuleTest extends TwoClientTestBase {
     client.query(BEGIN + FIRST_BACKFILL);
     otherClient.query("INSERT INTO tasks SELECT 0, 0, rate FROM rates");
     client.query("CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate");
-    Promise<SqlResult> insert = otherClient.execute("INSERT INTO tasks SELECT -1, 0, rate FROM rates");
+    Promise<SqlResult> insert =
+        otherClient.execute("INSERT INTO tasks SELECT -1, 0, rate FROM rates");
     simulation.runFor(500);
     client.query("COMMIT");
     simulation.await(insert).requireSuccess();

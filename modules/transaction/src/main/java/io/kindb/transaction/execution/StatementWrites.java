@@ -1,6 +1,5 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.transaction.TableAccess;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowLocks;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.RowWrites;
+import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.CallerWrites;
 import io.kindb.transaction.buffer.RowReader;
@@ -155,7 +155,9 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
         .map(
             write ->
                 new Cause(
-                    write instanceof RowWrite.Put ? TableAccess.Kind.UPDATE : TableAccess.Kind.DELETE,
+                    write instanceof RowWrite.Put
+                        ? TableAccess.Kind.UPDATE
+                        : TableAccess.Kind.DELETE,
                     write.table()))
         .distinct()
         .map(cause -> new TableAccess.Modification(cause.kind, cause.table, _ -> true))

@@ -118,9 +118,7 @@ public final class TransactionState {
     return nestingBlock;
   }
 
-  /**
-   * Returns null if no read under {@code schema} can have to follow another session's block.
-   */
+  /** Returns null if no read under {@code schema} can have to follow another session's block. */
   @Nullable WriterReads findWriterReads(Schema schema) {
     if ((nestingBlock == null && schema.listTablesWithUnpublishedColumns().isEmpty())
         || !transactionSchema.followsLatestVersion()

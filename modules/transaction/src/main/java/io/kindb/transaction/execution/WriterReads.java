@@ -1,7 +1,5 @@
 package io.kindb.transaction.execution;
 
-import java.util.Collection;
-import io.kindb.transaction.constraint.PendingCascades;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -10,10 +8,12 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.constraint.PendingCascades;
 import io.kindb.transaction.execution.TableClaims.Claimant;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * see the block's rows. Here they wait only if the block {@linkplain TableClaims writes such a
  * table}. A referential action counts as a write.
  *
- * <p>Under REPEATABLE READ only the timestamps count, whenever they were read: in PostgreSQL too, the
- * snapshot lacks the block's rows, but a write of a backfilled row fails.
+ * <p>Under REPEATABLE READ only the timestamps count, whenever they were read: in PostgreSQL too,
+ * the snapshot lacks the block's rows, but a write of a backfilled row fails.
  */
 final class WriterReads {
   private final TransactionState state;
@@ -178,7 +178,9 @@ final class WriterReads {
         .tryClaimTable(table.getTable(), otherTableId, Claimant.CONCURRENT_WRITERS)
         .then(
             isGranted ->
-                !isGranted && otherTableId < 0 && (isRepeatableRead() || state.getBuffer().getSize() > 0)
+                !isGranted
+                        && otherTableId < 0
+                        && (isRepeatableRead() || state.getBuffer().getSize() > 0)
                     ? claims.tryClaimTable(
                         table.getTable(), TableClaims.REPETITION_ID, Claimant.CONCURRENT_WRITERS)
                     : Promise.of(isGranted));
