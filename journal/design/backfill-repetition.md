@@ -58,6 +58,9 @@ With the final rules and the indexed trigger, Flyway, ActiveRecord and Alembic e
 None of the mix's 13,944 requests was retried or wrong. Six more clients incremented tasks in transactions, five of which also read the timestamps: all 1,846 succeeded, and no increment was lost.
 The slowest took 6.5 s, with three simulations on the same CPUs. Such a client can claim the timestamps between `ADD COLUMN` and the `UPDATE`, which then runs under the lock from its start.
 
+`MigrationInterleavingTest` passed 20,000 seeds of the generator with related tables and functions, from seed 9,000,000, and 5,000 of each of the other three.
+Those runs preceded the fix for stable functions. No generated writer reads a timestamp through one.
+
 ## Not solved
 
 A backfill with `RETURNING` still needs a second attempt (`backfillWithReturningSucceedsAtItsFirstAttempt`). Locking at once would fix it, but would stop the writers of each such migration that needs no lock.
