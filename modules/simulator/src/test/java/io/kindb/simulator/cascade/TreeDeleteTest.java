@@ -9,6 +9,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -267,6 +268,66 @@ class TreeDeleteTest {
     }
 
     assertThat(searchCount).isBetween(5, 12);
+  }
+
+  @Test
+  void chainNeedsNoStepAfterDeletesOfChildlessRows() {
+    insertChain(500);
+    client.query("INSERT INTO comments SELECT 1000 + n, 200 FROM generate_series(0, 5) n");
+    for (int id = 1_000; id < 1_006; id++) {
+      client.query("DELETE FROM comments WHERE id = " + id);
+    }
+
+    client.query("DELETE FROM comments WHERE id = 300");
+
+    assertThat(countRows()).isEqualTo("[[2, 4, 4, 8, 15]]");
+    assertThat(stepCount).isZero();
+  }
+
+  @Test
+  void chainNeedsNoStepBesideUnrelatedSchemaChanges() {
+    insertChain(200);
+    delaySearches();
+
+    Promise<SqlResult> delete = client.execute(DELETE);
+    for (int number = 0; !delete.isDone(); number++) {
+      simulation.runFor(500);
+      other.query("CREATE TABLE unrelated_%d (id int PRIMARY KEY)".formatted(number));
+    }
+
+    delete.getValue().requireSuccess();
+    assertThat(countRows()).isEqualTo("[[1, 2, 2, 4, 8]]");
+    assertThat(stepCount).isZero();
+  }
+
+  @Test
+  void restrictingKeyThatIsAddedDuringTheSearchOfAChainRefusesTheDelete() {
+    insertChain(200);
+    delaySearches();
+
+    Promise<SqlResult> delete = client.execute(DELETE);
+    simulation.runUntil(() -> searchCount > 50);
+    other.query("CREATE TABLE holds (id int PRIMARY KEY REFERENCES comments ON DELETE RESTRICT)");
+    other.query("INSERT INTO holds VALUES (290)");
+
+    assertThat(simulation.await(delete).getSqlState().getCode()).isEqualTo("23503");
+    assertThat(countRows()).isEqualTo("[[2, 4, 4, 8, 216]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 2_000})
+  void chainNeedsNoStepAfterAPauseDuringItsSearch(int pauseMillis) {
+    insertChain(500);
+
+    Promise<SqlResult> delete = client.execute(DELETE);
+    simulation.runUntil(() -> searchCount > 200);
+    List.of(1, 2).forEach(nodeIndex -> cluster.getMachine(nodeIndex).pause());
+    simulation.runFor(pauseMillis);
+    List.of(1, 2).forEach(nodeIndex -> cluster.getMachine(nodeIndex).resume());
+    simulation.await(delete).requireSuccess();
+
+    assertThat(countRows()).isEqualTo("[[1, 2, 2, 4, 8]]");
+    assertThat(stepCount).isZero();
   }
 
   /** The comments from 299 downwards each reference the next higher one. */

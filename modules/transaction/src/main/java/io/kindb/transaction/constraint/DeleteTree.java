@@ -22,6 +22,9 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.function.Supplier;
+import io.kindb.kvclient.PartitionRouter;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.StatementSettings;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -60,6 +63,7 @@ public final class DeleteTree {
   private static final int MAX_SKEW = 4;
 
   private static final long TIMEOUT_MILLIS = 1_000;
+  private static final long AVAILABILITY_POLL_MILLIS = 100;
 
   /** The search takes at most this fraction of a limited wait, so that the delete commits in it. */
   private static final int WAIT_DIVISOR = 4;
@@ -141,9 +145,19 @@ public final class DeleteTree {
     return false;
   }
 
-  /** Yields whether {@link #createRequest} can delete the tree. Never fails. */
-  public Promise<Boolean> searchDescendants() {
-    return Promise.repeatWhile(this::listNextLevel).map(_ -> !abandoned && addOtherEntries());
+  /**
+   * Yields whether {@link #createRequest} can delete the tree. Fails only if {@code
+   * versionConfirmation} does, which a deep search runs once, since it may outlast the catalog
+   * version.
+   */
+  public Promise<Boolean> searchDescendants(Supplier<Promise<Unit>> versionConfirmation) {
+    return Promise.repeatWhile(
+            () ->
+                depth == BASE_DEPTH && hasUnlistedRanges()
+                    ? versionConfirmation.get().then(_ -> listNextLevel())
+                    : listNextLevel())
+        .then(_ -> isDeep() ? awaitPartitions(computeDeadlineMillis()) : Promise.done())
+        .map(_ -> !abandoned && addOtherEntries());
   }
 
   public boolean hasDescendants() {
@@ -180,14 +194,17 @@ public final class DeleteTree {
     return request;
   }
 
-  /** A commit that reaches an unavailable partition would keep the other rows locked. */
+  /**
+   * A commit that reaches an unavailable partition would keep the other rows locked. Steps are far
+   * slower for a deep tree, so its search waits for such partitions instead.
+   */
   private void addRow(TableSchema table, byte[] key) {
     entryKeysByRowKey.put(key, new ArrayList<>(1));
     partitionIds.add(Keys.getPartitionId(key));
     abandoned |=
         partitionIds.size() > MAX_PARTITION_COUNT + getExtraLevelCount()
             || table.getTable().state() != ElementState.PUBLIC
-            || !gateway.router().isLikelyAvailable(Keys.getPartitionId(key));
+            || (!isDeep() && !gateway.router().isLikelyAvailable(Keys.getPartitionId(key)));
     for (Edge edge : table.getChildEdges()) {
       abandoned |= !isSupported(edge);
       byte[] prefix = Keys.replaceRelation(key, edge.getForeignKey().reverseIndexId());
@@ -199,6 +216,39 @@ public final class DeleteTree {
             > Math.min(MAX_RANGES_PER_ENTRY * getMaxEntryCount(), 2 * MAX_DEEP_ENTRY_COUNT);
   }
 
+  /** Abandons the tree if one of its partitions still seems unavailable at the deadline. */
+  private Promise<Unit> awaitPartitions(long deadlineMillis) {
+    return Promise.repeatWhile(
+        () -> {
+          List<Integer> unavailableIds =
+              partitionIds.intStream().filter(id -> !gateway.router().isLikelyAvailable(id)).sorted().boxed().toList();
+          if (abandoned || unavailableIds.isEmpty() || !checkDeadline(deadlineMillis)) {
+            return Promise.of(false);
+          }
+          // Only a response clears the router's suspicion.
+          return Promise.all(
+                  unavailableIds.stream()
+                      .map(id -> listEntries(id, List.of(), /* limit= */ 1, deadlineMillis))
+                      .toList())
+              .then(_ -> gateway.loop().sleep(AVAILABILITY_POLL_MILLIS))
+              .map(_ -> true);
+        });
+  }
+
+  /** Returns whether the search continues, which it does not after a cancel or the deadline. */
+  private boolean checkDeadline(long deadlineMillis) {
+    abandoned |= cancellation.isCancelled() || gateway.loop().getMonotonicMillis() >= deadlineMillis;
+    return !abandoned;
+  }
+
+  private boolean isDeep() {
+    return depth > BASE_DEPTH;
+  }
+
+  private boolean hasUnlistedRanges() {
+    return !abandoned && listedRangeCount < ranges.size();
+  }
+
   private int getExtraLevelCount() {
     return Math.max(0, depth - BASE_DEPTH);
   }
@@ -208,11 +258,11 @@ public final class DeleteTree {
         MAX_DEEP_ENTRY_COUNT, baseEntryCount + ENTRIES_PER_EXTRA_LEVEL * getExtraLevelCount());
   }
 
-  /** No request waits longer than {@link #TIMEOUT_MILLIS}. */
+  /** Only a deep search has the time to outlast a change of leader. */
   private long computeDeadlineMillis() {
     long searchMillis = TIMEOUT_MILLIS + MILLIS_PER_EXTRA_LEVEL * getExtraLevelCount();
     return Math.min(
-        gateway.loop().getMonotonicMillis() + TIMEOUT_MILLIS,
+        gateway.loop().getMonotonicMillis() + PartitionRouter.REQUEST_TIMEOUT_MILLIS,
         startMillis + Math.min(searchMillis, maxSearchMillis));
   }
 
@@ -238,13 +288,12 @@ public final class DeleteTree {
 
   /** Yields whether a level was listed. */
   private Promise<Boolean> listNextLevel() {
-    if (abandoned || listedRangeCount == ranges.size()) {
+    if (!hasUnlistedRanges()) {
       return Promise.of(false);
     }
     depth++;
     long deadlineMillis = computeDeadlineMillis();
-    if (cancellation.isCancelled() || gateway.loop().getMonotonicMillis() >= deadlineMillis) {
-      abandoned = true;
+    if (!checkDeadline(deadlineMillis)) {
       return Promise.of(false);
     }
     var rangesByPartitionId = new TreeMap<Integer, List<ChildRange>>();

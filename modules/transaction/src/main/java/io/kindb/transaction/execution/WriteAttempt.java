@@ -43,6 +43,7 @@ import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to buffer a statement's writes, check them and, if the transaction ends, commit. */
@@ -61,7 +62,11 @@ final class WriteAttempt {
 
   private int startPosition = NOT_APPLIED;
   private @Nullable ConstraintChecker checker;
-  private boolean committed;
+  private CommitOutcome.@Nullable Committed committedOutcome;
+
+  /** The only deleted row, while its descendants may still be searched for a tree delete. */
+  private @Nullable RowDelta unsearchedRoot;
+
   private EarlyWrites earlyWrites = EarlyWrites.NONE;
 
   /** Whether the writes join {@link #earlyWrites}, or else complete them. */
@@ -155,10 +160,11 @@ final class WriteAttempt {
     }
     state.checkTableLocks(check);
     // An earlier attempt has already searched the tree.
-    return isOptimistic && mayDeleteTree(check)
-        ? tryDeleteTree(check.getDeltas().getFirst())
-            .then(isDeleted -> isDeleted ? Promise.done() : checkAndCommit(check))
-        : checkAndCommit(check);
+    unsearchedRoot = isOptimistic && mayDeleteTree(check) ? check.getDeltas().getFirst() : null;
+    return unsearchedRoot == null
+        ? checkAndCommit(check)
+        : tryDeleteTree(unsearchedRoot, /* isLarge= */ false)
+            .then(isDeleted -> isDeleted ? Promise.done() : checkAndCommit(check));
   }
 
   /** A client that limits its wait gets a commit that needs only the partition of the root. */
@@ -173,13 +179,16 @@ final class WriteAttempt {
             || settings.cascadeWaitMillis() >= MIN_TREE_WAIT_MILLIS)
         && !root.table().reachesChangingEdge()
         && scope.schema().listExclusiveTableIds().isEmpty()
-        && state.getGateway().clusterVersion().isActive(ClusterFeature.TREE_DELETES)
-        && state.getResources().treeDeletes().tryStartSearch(root.table());
+        && state.getGateway().clusterVersion().isActive(ClusterFeature.TREE_DELETES);
   }
 
   /** Yields false if nothing has changed, so that the delete needs a tombstone. */
-  private Promise<Boolean> tryDeleteTree(RowDelta root) {
+  private Promise<Boolean> tryDeleteTree(RowDelta root, boolean isLarge) {
     TreeDeletePolicy policy = state.getResources().treeDeletes();
+    if (!policy.tryStartSearch(root.table(), isLarge)) {
+      return Promise.of(false);
+    }
+    unsearchedRoot = null;
     var tree =
         new DeleteTree(
             state.getGateway(),
@@ -188,28 +197,42 @@ final class WriteAttempt {
             policy.getMaxEntryCount(),
             settings);
     Row base = root.change().base();
-    return tree.searchDescendants()
-        .then(
-            isComplete ->
-                isComplete
-                    ? commit(
-                            tree.createRequest(
-                                scope.keys().getFence().getTag(),
-                                base == null ? Condition.ANY : base.version(),
-                                settings.roleId()),
-                            List.of())
-                        .map(_ -> true)
-                    : Promise.of(false))
-        .recover(
-            failure ->
-                failure instanceof RetryException ? Promise.of(false) : Promise.failed(failure))
-        .andFinally(() -> policy.finishSearch(root.table(), tree, committed))
+    long rootVersion = base == null ? Condition.ANY : base.version();
+    AttemptFence fence = scope.keys().getFence();
+    Supplier<Promise<Unit>> treeCommit =
+        () -> commit(tree.createRequest(fence.getTag(), rootVersion, settings.roleId()), List.of());
+    return tree.searchDescendants(this::confirmVersion)
+        .then(isComplete -> isComplete ? tryCommit(fence.runRequests(treeCommit)) : Promise.of(false))
+        .andFinally(() -> policy.finishSearch(root.table(), tree, committedOutcome != null))
         // The entry would fail the conditions of an optimistic commit.
         .then(
             isDeleted ->
                 tree.hasBlockingEntry() && wasOptimistic()
                     ? Promise.failed(new RetryException(Reason.CHECK_CONFLICT))
                     : Promise.of(isDeleted));
+  }
+
+  private static Promise<Boolean> tryCommit(Promise<Unit> commit) {
+    return commit.handle(
+        _ -> Promise.of(true),
+        failure -> failure instanceof RetryException ? Promise.of(false) : Promise.failed(failure));
+  }
+
+  private Promise<Unit> confirmVersion() {
+    AttemptFence fence = scope.keys().getFence();
+    return fence.isConfirmed()
+        ? Promise.done()
+        : scope.keys().confirmVersion().map(unit -> { fence.recordConfirmation(); return unit; });
+  }
+
+  /** A refusal for a permit shows a large cascade, whose search the policy may have skipped. */
+  private Promise<CommitOutcome> deleteTreeIfLarge(CommitOutcome outcome) {
+    return unsearchedRoot != null
+            && outcome instanceof CommitOutcome.Aborted aborted
+            && aborted.reason() == AbortReason.CASCADE_PERMIT_REQUIRED
+        ? tryDeleteTree(unsearchedRoot, /* isLarge= */ true)
+            .map(isDeleted -> isDeleted ? requireNonNull(committedOutcome) : outcome)
+        : Promise.of(outcome);
   }
 
   private Promise<Unit> checkAndCommit(ConstraintChecker check) {
@@ -260,12 +283,12 @@ final class WriteAttempt {
   }
 
   boolean isVersionConfirmed() {
-    return committed || scope.keys().isVersionConfirmed();
+    return committedOutcome != null || scope.keys().isVersionConfirmed();
   }
 
   /** Returns whether the check skipped reads that could have found an earlier violation. */
   boolean wasOptimistic() {
-    return !committed && checker != null && checker.isOptimistic();
+    return committedOutcome == null && checker != null && checker.isOptimistic();
   }
 
   /** Waits until {@code target}, which has failed this attempt's checks, is free. */
@@ -343,7 +366,7 @@ final class WriteAttempt {
     settings.waits().startPhase(Phase.COMMIT);
     return state
         .getPermitClient()
-        .runCommit(request, () -> sendAttempt(request), settings.cancellation()::throwIfCancelled)
+        .runCommit(request, () -> sendAttempt(request).then(this::deleteTreeIfLarge), settings.cancellation()::throwIfCancelled)
         .then(
             outcome ->
                 switch (outcome) {
@@ -383,7 +406,7 @@ final class WriteAttempt {
   }
 
   private Promise<Unit> finishCommit(List<RowDelta> deltas, CommitOutcome.Committed result) {
-    committed = true;
+    committedOutcome = result;
     state.recordCommit(scope.schema(), deltas);
     var cascadeRoots = new ArrayList<byte[]>(0);
     for (RowDelta delta : deltas) {
