@@ -15,6 +15,7 @@ import io.kindb.partition.leader.cascade.StaleEntryQueue;
 import io.kindb.partition.leader.cascade.TombstoneBudget;
 import io.kindb.partition.leader.commit.CommitContext;
 import io.kindb.partition.leader.commit.OutcomeHorizon;
+import io.kindb.partition.leader.commit.PrepareRequestBudget;
 import io.kindb.partition.leader.commit.PreparedBudget;
 import io.kindb.partition.leader.commit.TransactionResolver;
 import io.kindb.partition.leader.lock.CascadeLockWaits;
@@ -81,6 +82,7 @@ public final class PartitionHost implements StateMachine.Factory {
       FollowedTerms followedTerms,
       DeleteBudget deleteBudget,
       TransactionShares commitShares,
+      PrepareRequestBudget requestBudget,
       ChangeLogSizes changeLogSizes) {}
 
   /**
@@ -160,6 +162,7 @@ public final class PartitionHost implements StateMachine.Factory {
             services.resolver,
             new PreparedBudget(runtime.getMemoryBudget(), loopCount),
             services.commitShares,
+            services.requestBudget,
             new OutcomeHorizon(),
             new DescendantCounter(loop));
     startTimestamp = runtime.getClock().nextTimestamp();

@@ -16,6 +16,7 @@ import io.kindb.partition.leader.cascade.CascadeExecutor;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.DeleteBudget;
 import io.kindb.partition.leader.cascade.TombstoneHandle;
+import io.kindb.partition.leader.commit.PrepareRequestBudget;
 import io.kindb.partition.leader.commit.TransactionResolver;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
@@ -84,6 +85,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
                 new FollowedTerms(),
                 new DeleteBudget(process.getMemoryBudget()),
                 new TransactionShares(),
+                new PrepareRequestBudget(process.getMemoryBudget()),
                 new ChangeLogSizes(process.getEventLoops().size())),
             CascadeThresholds.DEFAULT);
     machine = host.createStateMachine(this, null);

@@ -19,6 +19,7 @@ import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.DeleteBudget;
+import io.kindb.partition.leader.commit.PrepareRequestBudget;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.NodePhase;
 import io.kindb.replication.Replica;
@@ -100,6 +101,7 @@ public final class Node implements AutoCloseable {
     var changeLogSizes = new ChangeLogSizes(runtime.getEventLoops().size());
     var deleteBudget = new DeleteBudget(runtime.getMemoryBudget());
     var commitShares = new TransactionShares();
+    var requestBudget = new PrepareRequestBudget(runtime.getMemoryBudget());
     for (EventLoop loop : runtime.getEventLoops()) {
       Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);
       var services =
@@ -110,6 +112,7 @@ public final class Node implements AutoCloseable {
               followedTerms,
               deleteBudget,
               commitShares,
+              requestBudget,
               changeLogSizes);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));

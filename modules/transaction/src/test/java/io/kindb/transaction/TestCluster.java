@@ -15,6 +15,7 @@ import io.kindb.partition.leader.cascade.CascadeExecutor;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.DeleteBudget;
 import io.kindb.partition.leader.cascade.TombstoneHandle;
+import io.kindb.partition.leader.commit.PrepareRequestBudget;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -102,6 +103,7 @@ final class TestCluster {
             followedTerms,
             new DeleteBudget(process.getMemoryBudget()),
             new TransactionShares(),
+            new PrepareRequestBudget(process.getMemoryBudget()),
             new ChangeLogSizes(process.getEventLoops().size()));
     var host = new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT);
 

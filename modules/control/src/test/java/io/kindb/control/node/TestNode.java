@@ -21,6 +21,7 @@ import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.DeleteBudget;
+import io.kindb.partition.leader.commit.PrepareRequestBudget;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationOptions;
@@ -105,6 +106,7 @@ final class TestNode {
     var followedTerms = new FollowedTerms();
     var deleteBudget = new DeleteBudget(process.getMemoryBudget());
     var commitShares = new TransactionShares();
+    var requestBudget = new PrepareRequestBudget(process.getMemoryBudget());
     for (EventLoop loop : process.getEventLoops()) {
       Gateway loopGateway = Gateway.create(loop, process, control.getClusterView(), followedTerms);
       var services =
@@ -115,6 +117,7 @@ final class TestNode {
               followedTerms,
               deleteBudget,
               commitShares,
+              requestBudget,
               new ChangeLogSizes(process.getEventLoops().size()));
       gateways.add(loopGateway);
       partitionHosts.add(

@@ -10,6 +10,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.PartitionRouter;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.FenceTag;
@@ -23,8 +24,6 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.function.Supplier;
-import io.kindb.kvclient.PartitionRouter;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.StatementSettings;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -34,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Finds the descendants of one row, so that a single commit can delete them all.
@@ -221,7 +221,12 @@ public final class DeleteTree {
     return Promise.repeatWhile(
         () -> {
           List<Integer> unavailableIds =
-              partitionIds.intStream().filter(id -> !gateway.router().isLikelyAvailable(id)).sorted().boxed().toList();
+              partitionIds
+                  .intStream()
+                  .filter(id -> !gateway.router().isLikelyAvailable(id))
+                  .sorted()
+                  .boxed()
+                  .toList();
           if (abandoned || unavailableIds.isEmpty() || !checkDeadline(deadlineMillis)) {
             return Promise.of(false);
           }
@@ -237,7 +242,8 @@ public final class DeleteTree {
 
   /** Returns whether the search continues, which it does not after a cancel or the deadline. */
   private boolean checkDeadline(long deadlineMillis) {
-    abandoned |= cancellation.isCancelled() || gateway.loop().getMonotonicMillis() >= deadlineMillis;
+    abandoned |=
+        cancellation.isCancelled() || gateway.loop().getMonotonicMillis() >= deadlineMillis;
     return !abandoned;
   }
 

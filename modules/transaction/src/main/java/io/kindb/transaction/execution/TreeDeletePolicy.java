@@ -39,12 +39,14 @@ public final class TreeDeletePolicy {
   /**
    * If it returns true, {@link #finishSearch} must follow.
    *
-   * @param isLarge whether the cascade is known to be large or deep, so that the score is irrelevant
+   * @param isLarge whether the cascade is known to be large or deep, so that the score is
+   *     irrelevant
    */
   boolean tryStartSearch(TableSchema table, boolean isLarge) {
     if (runningCount == MAX_RUNNING_COUNT
         || !DeleteTree.hasRemoteGrandchildren(table)
-        || (!isLarge && scoresByTableId.get(table.getId()) == MIN_SCORE
+        || (!isLarge
+            && scoresByTableId.get(table.getId()) == MIN_SCORE
             && ++skippedCount % SAMPLING_INTERVAL != 0)) {
       return false;
     }

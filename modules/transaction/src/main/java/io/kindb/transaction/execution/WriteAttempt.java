@@ -202,7 +202,8 @@ final class WriteAttempt {
     Supplier<Promise<Unit>> treeCommit =
         () -> commit(tree.createRequest(fence.getTag(), rootVersion, settings.roleId()), List.of());
     return tree.searchDescendants(this::confirmVersion)
-        .then(isComplete -> isComplete ? tryCommit(fence.runRequests(treeCommit)) : Promise.of(false))
+        .then(
+            isComplete -> isComplete ? tryCommit(fence.runRequests(treeCommit)) : Promise.of(false))
         .andFinally(() -> policy.finishSearch(root.table(), tree, committedOutcome != null))
         // The entry would fail the conditions of an optimistic commit.
         .then(
@@ -222,7 +223,14 @@ final class WriteAttempt {
     AttemptFence fence = scope.keys().getFence();
     return fence.isConfirmed()
         ? Promise.done()
-        : scope.keys().confirmVersion().map(unit -> { fence.recordConfirmation(); return unit; });
+        : scope
+            .keys()
+            .confirmVersion()
+            .map(
+                unit -> {
+                  fence.recordConfirmation();
+                  return unit;
+                });
   }
 
   /** A refusal for a permit shows a large cascade, whose search the policy may have skipped. */
@@ -366,7 +374,10 @@ final class WriteAttempt {
     settings.waits().startPhase(Phase.COMMIT);
     return state
         .getPermitClient()
-        .runCommit(request, () -> sendAttempt(request).then(this::deleteTreeIfLarge), settings.cancellation()::throwIfCancelled)
+        .runCommit(
+            request,
+            () -> sendAttempt(request).then(this::deleteTreeIfLarge),
+            settings.cancellation()::throwIfCancelled)
         .then(
             outcome ->
                 switch (outcome) {

@@ -41,6 +41,9 @@ final class Attempt {
   /** The transaction whose row locks end if the attempt commits. */
   @Nullable TransactionId rowLockOwner;
 
+  /** The transaction's age, if the request has had a share of the {@link PrepareRequestBudget}. */
+  @Nullable TransactionId requestShareAge;
+
   /** Whether the commit may wait for the next log entry while nothing waits for its locks. */
   boolean mayCommitLazily;
 

@@ -8,5 +8,6 @@ public record CommitContext(
     TransactionResolver resolver,
     PreparedBudget preparedBudget,
     TransactionShares commitShares,
+    PrepareRequestBudget requestBudget,
     OutcomeHorizon outcomeHorizon,
     DescendantCounter descendantCounter) {}

@@ -132,6 +132,7 @@ public final class Participant {
 
   public void close() {
     deleteBudget.releasePartition(leadership.getPartitionId());
+    context.requestBudget().releasePartition(leadership.getPartitionId());
     memory.close();
   }
 
@@ -154,6 +155,10 @@ public final class Participant {
     attempt.rowLockOwner = holder == null ? null : request.age();
     attempt.transferMillis = request.transferMillis();
     attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
+    if (!tryReserveRequest(attempt, request)) {
+      voteNo(attempt, new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1));
+      return attempt.vote;
+    }
     Promise<Unit> collected = locks.collectLocks(leadership.context.loop(), holder);
     if (collected.isDone()) {
       collected.getValue();
@@ -163,6 +168,24 @@ public final class Participant {
           _ -> leadership.runGuarded(() -> checkCascadeSize(attempt, request, locks)));
     }
     return attempt.vote;
+  }
+
+  private boolean tryReserveRequest(Attempt attempt, PartitionRequest.Prepare request) {
+    long byteCount = PrepareRequestBudget.estimateCountedBytes(request);
+    if (byteCount == 0) {
+      return true;
+    }
+    attempt.requestShareAge = request.age();
+    return context
+        .requestBudget()
+        .tryReserveShare(
+            leadership.getPartitionId(), request, byteCount, leadership.getMonotonicMillis());
+  }
+
+  private void releaseRequest(Attempt attempt) {
+    if (attempt.requestShareAge != null) {
+      context.requestBudget().releaseShare(leadership.getPartitionId(), attempt.id);
+    }
   }
 
   private void checkCascadeSize(
@@ -444,6 +467,7 @@ public final class Participant {
         !attempt.pending.getMutation().startsCascade() && !PreparedBudget.isCounted(prepare);
     attempt.pending.publish(prepare.voteTimestamp());
     attempt.phase = Attempt.Phase.PREPARED;
+    releaseRequest(attempt);
     scheduleRecovery(attempt, MAX_RECOVERY_DELAY_MILLIS);
     leadership.propose(
         prepare,
@@ -503,11 +527,15 @@ public final class Participant {
     context.outcomeHorizon().recordAttempt(attempt.id);
     if (commitTimestamp != PartitionRequest.Resolve.ABORT) {
       memory.recordCommit(attempt.pending);
+      if (attempt.requestShareAge != null) {
+        context.requestBudget().endPriority(attempt.requestShareAge);
+      }
       List<Tombstone> created = attempt.pending.getMutation().tombstones();
       tombstones.startTombstones(
           created, created.size() * ParticipantLists.getParticipantCount(attempt.participantIds));
     }
     attempt.pending.release();
+    releaseRequest(attempt);
     memory.releaseShare(attempt.id, attempt.pending);
     if (attempt.pending.usesDeleteBudget) {
       TransactionId id = attempt.id;
