@@ -34,4 +34,4 @@ Other writes to the same partition waited for up to 3.4 s.
 **Cost.** One commit's writes on each loop stay in the heap a little longer, counted as `COMMITS`. A snapshot of the partition, or a second huge commit on the loop, still applies the rest at once.
 A huge frame stays in the heap until it is sent, and a huge transaction makes more of the heap resident.
 
-**Test.** `SlicedWritesTest`, and `HugeCommitTest.eachReplicaAppliesTheWritesInManyTurns`, `powerLossBetweenSlicesLeavesNoRow` and `childThatTheSnapshotLacksFailsTheDelete`; `FrameWriterTest`. `noTaskCopiesAllRowsForASlot` is expected to fail. No test covers the touched heap.
+**Test.** `SlicedWritesTest`, and `HugeCommitTest.eachReplicaAppliesTheWritesInManyTurns` and `powerLossBetweenSlicesLeavesNoRow`; `EntryRangeCheckTest` and `FrameWriterTest`. `noTaskCopiesAllRowsForASlot` is expected to fail. No test covers the touched heap.

@@ -163,7 +163,6 @@ class HugeCommitTest extends TwoClientTestBase {
     assertThat(session.query("SELECT * FROM kindb.check")).isEmpty();
   }
 
-  /** The leader compares the parent's entries with the transaction's in several turns. */
   @ParameterizedTest
   @ValueSource(ints = {0, ROW_COUNT + 1})
   void childThatTheSnapshotLacksFailsTheDelete(int childId) {
