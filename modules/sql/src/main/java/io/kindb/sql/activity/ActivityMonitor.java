@@ -102,11 +102,11 @@ public final class ActivityMonitor {
     }
     if (recentSlowCount <= MAX_LINES_PER_SECOND) {
       LOGGER.info(
-          "slow statement: durationMillis={} processId={} sqlState={} {}: {}",
+          "slow statement: durationMillis={} processId={} {} sqlState={}: {}",
           durationMicros / 1000,
           processId,
-          outcome.getCode(),
           waits.formatSummary(),
+          outcome.getCode(),
           LiteralMasker.maskLiterals(query));
     }
   }
