@@ -15,7 +15,7 @@ KinDB fired every `AFTER` trigger after the actions and checks, which is right o
 ## Fix
 
 `StatementRoutines` fires the earlier names first. Their statements see the caller's rows without their actions, as those of a function in `RETURNING` do.
-It does so only if one of them may use a parent or descendant table (`EarlyTriggers`), since the early triggers of all rows then precede the other triggers of all rows.
+It does so only if one of them may use a related table (`EarlyTriggers`). A [later fix](early-triggers-overtook-later-ones.md) keeps the triggers' order among each other.
 
 PostgreSQL runs the keys row by row, so a trigger that uses the children of another row of its statement still differs. The manual has that row.
 

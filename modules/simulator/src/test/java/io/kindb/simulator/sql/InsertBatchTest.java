@@ -2,6 +2,7 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
@@ -77,6 +78,37 @@ class InsertBatchTest extends TwoClientTestBase {
     simulation.await(changed).requireSuccess();
     simulation.await(delete).requireSuccess();
     assertThat(countRows("audit WHERE task_id = (old ->> 'id')::int")).isEqualTo(TASK_COUNT);
+  }
+
+  @Test
+  void batchHasTheLockTimeoutOfItsFunction() {
+    replaceFunction("SET lock_timeout = 200", "");
+    otherClient.query("BEGIN; INSERT INTO audit VALUES (0, 1)");
+
+    Promise<SqlResult> delete = client.execute("DELETE FROM tasks WHERE id < 3");
+    simulation.runFor(3_000);
+    otherClient.query("ROLLBACK");
+
+    assertThat(simulation.await(delete).getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+  }
+
+  @Test
+  void batchPrecedesALaterReadOnlyMode() {
+    replaceFunction("", "IF NEW.id = -2 THEN SET LOCAL transaction_read_only = on; END IF;");
+    client.query(
+        "CREATE TRIGGER t AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit_task()");
+
+    client.query("INSERT INTO tasks VALUES (-1), (-2)");
+
+    assertThat(countRows("audit")).isEqualTo(2);
+  }
+
+  private void replaceFunction(String clause, String lastStatement) {
+    client.query(
+        """
+        CREATE OR REPLACE FUNCTION audit_task() RETURNS trigger LANGUAGE plpgsql %s AS $$ BEGIN
+          INSERT INTO audit (task_id) VALUES (coalesce(NEW.id, OLD.id)); %s RETURN NULL; END $$"""
+            .formatted(clause, lastStatement));
   }
 
   private void assertCompleteAudit() {

@@ -10,34 +10,78 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The AFTER triggers that precede their row's foreign keys. PostgreSQL runs those keys as triggers
- * too, and fires all in the order of their names.
+ * too, and fires all in the order of their names, row by row. Here the keys of all rows run at one
+ * point.
  */
 final class EarlyTriggers {
+  /** Which triggers of a statement's rows precede its foreign keys. */
+  enum Selection {
+    NONE,
+    /** Only the early ones, which thus precede the other triggers of earlier rows. */
+    EARLY,
+    /** All up to the last row's early ones, so that the triggers keep their order. */
+    UP_TO_LAST_EARLY;
+
+    boolean includesTrigger(Trigger trigger, boolean isLastRow) {
+      return isEarly(trigger)
+          || (this == UP_TO_LAST_EARLY && !isLastRow && !trigger.isDeferrable());
+    }
+  }
+
   private static final String FOREIGN_KEY_TRIGGER_PREFIX = "RI_ConstraintTrigger_";
 
-  private EarlyTriggers() {}
+  private final Catalog catalog;
+  private final RoutineUse use;
 
-  static boolean isEarly(Trigger trigger) {
+  EarlyTriggers(Catalog catalog, RoutineUse use) {
+    this.catalog = catalog;
+    this.use = use;
+  }
+
+  /** Reorders the triggers only if both an early and a later one may observe an action. */
+  Selection selectTriggers(List<Firing> firings) {
+    if (!mayUseTables(firings, EarlyTriggers::isEarly, EarlyTriggers::listRelatedTableIds)) {
+      return Selection.NONE;
+    }
+    List<Firing> parentFirings =
+        firings.stream().filter(EarlyTriggers::removesReferencedKey).toList();
+    if (firings.size() == 1
+        || !mayUseTables(
+            parentFirings,
+            trigger -> !isEarly(trigger) && !trigger.isDeferrable(),
+            EarlyTriggers::listDescendantTableIds)) {
+      return Selection.UP_TO_LAST_EARLY;
+    }
+    return mayUseTables(firings, EarlyTriggers::isEarly, EarlyTriggers::listDescendantTableIds)
+        ? Selection.EARLY
+        : Selection.NONE;
+  }
+
+  private static boolean isEarly(Trigger trigger) {
     return !trigger.isDeferrable() && trigger.name().compareTo(FOREIGN_KEY_TRIGGER_PREFIX) < 0;
   }
 
-  /**
-   * Returns whether an early trigger of {@code firings} may use a parent or descendant of its row.
-   * Otherwise all triggers keep their order among each other, after the foreign keys.
-   */
-  static boolean canObserveOrder(Catalog catalog, RoutineUse use, List<Firing> firings) {
+  /** {@code tableSelector} gets the table of a trigger that passes {@code filter}. */
+  private boolean mayUseTables(
+      List<Firing> firings,
+      Predicate<Trigger> filter,
+      Function<TableSchema, Set<Integer>> tableSelector) {
     var testedIds = new HashSet<Integer>(0);
     for (Firing firing : firings) {
       for (Trigger trigger : firing.triggers()) {
-        if (isEarly(trigger) && testedIds.add(trigger.id())) {
-          Set<Integer> relatedIds = listRelatedTableIds(firing.table());
+        if (filter.test(trigger) && testedIds.add(trigger.id())) {
+          Set<Integer> selectedIds = tableSelector.apply(firing.table());
           Set<Integer> usedIds =
               use.getEffects(Routine.getRoutine(catalog, trigger.routineId())).tableIds();
-          if (!Collections.disjoint(relatedIds, usedIds == null ? relatedIds : usedIds)) {
+          if (!Collections.disjoint(selectedIds, usedIds == null ? selectedIds : usedIds)) {
             return true;
           }
         }
@@ -46,7 +90,26 @@ final class EarlyTriggers {
     return false;
   }
 
+  private static boolean removesReferencedKey(Firing firing) {
+    @Nullable Object[] oldValues = firing.oldValues();
+    @Nullable Object[] newValues = firing.newValues();
+    return oldValues != null
+        && firing.table().getChildEdges().stream()
+            .flatMap(edge -> edge.getForeignKey().parentColumnIds().stream())
+            .anyMatch(id -> newValues == null || !Objects.deepEquals(oldValues[id], newValues[id]));
+  }
+
+  /** Returns the descendants of {@code table}, and both ends of its foreign keys. */
   private static Set<Integer> listRelatedTableIds(TableSchema table) {
+    Set<Integer> tableIds = listDescendantTableIds(table);
+    table.getParentEdges().forEach(edge -> tableIds.add(edge.getParent().getId()));
+    if (!tableIds.isEmpty()) {
+      tableIds.add(table.getId());
+    }
+    return tableIds;
+  }
+
+  private static Set<Integer> listDescendantTableIds(TableSchema table) {
     var tableIds = new HashSet<Integer>();
     var remaining = new ArrayDeque<>(List.of(table));
     while (!remaining.isEmpty()) {
@@ -56,7 +119,6 @@ final class EarlyTriggers {
         }
       }
     }
-    table.getParentEdges().forEach(edge -> tableIds.add(edge.getParent().getId()));
     return tableIds;
   }
 }

@@ -142,16 +142,22 @@ final class StatementRoutines {
 
   /** Fires the {@link EarlyTriggers} of the statement's own rows, and keeps the others queued. */
   private Promise<Unit> fireBeforeForeignKeys() {
-    if (!EarlyTriggers.canObserveOrder(frame.getCatalog(), runner.getUse(), afterFirings)) {
+    EarlyTriggers.Selection selection =
+        new EarlyTriggers(frame.getCatalog(), runner.getUse()).selectTriggers(afterFirings);
+    if (selection == EarlyTriggers.Selection.NONE) {
       return Promise.done();
     }
     List<Firing> firings = List.copyOf(afterFirings);
     afterFirings.clear();
+    int[] remainingCount = {firings.size()};
     return Batches.forEachSerially(
         firings,
         firing -> {
+          boolean isLastRow = --remainingCount[0] == 0;
           Map<Boolean, List<Trigger>> triggersByEarliness =
-              firing.triggers().stream().collect(partitioningBy(EarlyTriggers::isEarly));
+              firing.triggers().stream()
+                  .collect(
+                      partitioningBy(trigger -> selection.includesTrigger(trigger, isLastRow)));
           List<Trigger> laterTriggers = requireNonNull(triggersByEarliness.get(false));
           if (!laterTriggers.isEmpty()) {
             afterFirings.add(firing.withTriggers(shareTriggerList(laterTriggers)));

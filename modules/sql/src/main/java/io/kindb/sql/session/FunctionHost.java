@@ -88,9 +88,14 @@ final class FunctionHost extends RoutineHost {
   public Promise<Result> runStatement(
       EmbeddedStatement statement, VariableScope variables, RowRequest request) {
     RowAccess rows = frame.getRowAccess();
+    BatchMembership member = membership;
     if (statement.getStatement() instanceof SessionStatement.SetParameter set) {
-      SessionCommands.setParameter(session.state, set);
-      return Promise.of(Result.EMPTY);
+      return (member == null ? Promise.done() : member.batch.writeRows())
+          .map(
+              _ -> {
+                SessionCommands.setParameter(session.state, set);
+                return Result.EMPTY;
+              });
     }
     EmbeddedStatement.BoundPlan bound = bindPlan(statement, variables, rows::getSchema);
     Plan plan = bound.plan();
@@ -103,7 +108,6 @@ final class FunctionHost extends RoutineHost {
       throw SqlException.createUnsupported(
           "a write that a non-volatile function reaches through EXECUTE");
     }
-    BatchMembership member = membership;
     if (member == null || InsertBatch.isIndependent(plan)) {
       return runBoundPlan(statement, variables, bound, request);
     }
@@ -121,6 +125,7 @@ final class FunctionHost extends RoutineHost {
   private Promise<@Nullable Object[]> computeRow(
       InsertTemplate template, EmbeddedStatement.BoundPlan bound) {
     session.state.checkAccess(bound.plan());
+    session.state.checkWritable(bound.plan().command().getOperationName());
     StatementExecution execution = createExecution(bound, frame.getRowAccess());
     return Promise.start(() -> template.computeRow(execution.getRootFrame()))
         .andFinally(() -> closeExecution(execution));

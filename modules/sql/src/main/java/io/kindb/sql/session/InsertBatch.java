@@ -5,6 +5,8 @@ import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.lock.LockSettings;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.Frame;
@@ -17,8 +19,10 @@ import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +30,18 @@ import org.jspecify.annotations.Nullable;
  * writes them as one nested statement. They then share their round trips.
  *
  * <p>Invariant: the rows are written before any other statement that uses a table, a sequence or a
- * function, before a savepoint, and before the triggering statement ends.
+ * function, before a SET or a savepoint, and before the triggering statement ends.
  */
 final class InsertBatch {
   private static final int MAX_ROW_COUNT = 1024;
   private static final long MAX_BYTES = 256 << 10;
 
-  /** {@code routine} is the function that has the INSERT. */
-  private record Source(Plan plan, InsertTemplate template, Routine routine) {}
+  /** The SQLSTATE classes of the errors that a row's values cause. */
+  private static final Pattern ROW_ERROR = Pattern.compile("22|23");
+
+  /** {@code routine} is the function that has the INSERT, and ran it with {@code lockSettings}. */
+  private record Source(
+      Plan plan, InsertTemplate template, Routine routine, LockSettings lockSettings) {}
 
   private final RoutineCalls caller;
   private final Frame frame;
@@ -64,14 +72,15 @@ final class InsertBatch {
         : null;
   }
 
-  /** Must precede the computation of a row. Writes the rows of any other plan. */
+  /** Must precede the computation of a row. Writes the rows of another plan or lock timeout. */
   Promise<Unit> beginRow(Plan plan, InsertTemplate template, Routine routine) {
-    return source != null && isSource(source, plan)
+    LockSettings lockSettings = caller.session.state.getLockSettings();
+    return source != null && isSource(source, plan) && source.lockSettings.equals(lockSettings)
         ? Promise.done()
         : writeRows()
             .map(
                 unit -> {
-                  source = new Source(plan, template, routine);
+                  source = new Source(plan, template, routine, lockSettings);
                   return unit;
                 });
   }
@@ -96,21 +105,60 @@ final class InsertBatch {
     if (written == null || pendingRows.isEmpty()) {
       return Promise.done();
     }
-    StatementBody<Unit> body = createBody(written, pendingRows);
+    List<@Nullable Object[]> rows = pendingRows;
     pendingRows = new ArrayList<>();
     pendingBytes = 0;
-    Set<Integer> tableIds = written.plan.describeAccess().listReachableTableIds();
-    return frame
-        .getNestedStatements()
-        .executeStatement(
-            caller.createStatementSettings(),
-            body,
-            tableIds,
-            AffectedTables.listTableIds(written.plan, tableIds, frame.getRowAccess().getSchema()))
+    return (rows.size() == 1 ? insertRows(written, rows) : insertTogether(written, rows))
         .recover(
             failure ->
                 Promise.failed(
                     RoutineCalls.addContext(failure, written.routine, frame.getCatalog())));
+  }
+
+  /**
+   * An INSERT validates all its rows before it checks a key, but a caller's handler needs the error
+   * of the first row that has one. So the rows are inserted separately after a violation.
+   */
+  private Promise<Unit> insertTogether(Source written, List<@Nullable Object[]> rows) {
+    return frame
+        .getNestedStatements()
+        .createSavepoint(listAffectedTableIds(written.plan))
+        .then(
+            savepoint ->
+                Promise.start(() -> insertRows(written, rows))
+                    .recover(
+                        failure ->
+                            isRowError(failure)
+                                ? savepoint
+                                    .rollback()
+                                    .then(_ -> insertSeparately(written, rows))
+                                    .then(_ -> Promise.failed(failure))
+                                : Promise.failed(failure))
+                    .andFinally(savepoint::release));
+  }
+
+  private Promise<Unit> insertSeparately(Source written, List<@Nullable Object[]> rows) {
+    return Parallel.forEach(rows, 1, row -> insertRows(written, Collections.singletonList(row)));
+  }
+
+  private static boolean isRowError(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && ROW_ERROR.matcher(error.getSqlState().getCode()).lookingAt();
+  }
+
+  private Promise<Unit> insertRows(Source written, List<@Nullable Object[]> rows) {
+    return frame
+        .getNestedStatements()
+        .executeStatement(
+            caller.session.state.createStatementSettings(caller.cancellation, written.lockSettings),
+            createBody(written, rows),
+            written.plan.describeAccess().listReachableTableIds(),
+            listAffectedTableIds(written.plan));
+  }
+
+  private Set<Integer> listAffectedTableIds(Plan plan) {
+    return AffectedTables.listTableIds(
+        plan, plan.describeAccess().listReachableTableIds(), frame.getRowAccess().getSchema());
   }
 
   private StatementBody<Unit> createBody(Source written, List<@Nullable Object[]> values) {

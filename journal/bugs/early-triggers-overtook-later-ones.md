@@ -1,0 +1,15 @@
+# The early AFTER triggers of all rows overtook the later ones
+
+**Found by** an independent model tester of [the previous fix](after-trigger-followed-foreign-keys-despite-its-name.md), which caused it.
+
+**Symptom.** `"Count"` incremented a project's counter, and `"SetNumber"` copied it to the new task. An INSERT of three tasks numbered them 3, 3, 3. PostgreSQL gives 1, 2, 3.
+
+**Cause.** The foreign keys of all rows run at one point, and the triggers were divided around it by their names.
+
+**Fix.** The triggers keep their order, and that point follows the last row's early triggers. They are divided only if a later trigger may observe an action: its row loses a referenced key, and it may use a descendant table.
+
+**Cost.** A later trigger of an earlier row precedes its row's check. If it corrects a missing reference, the statement succeeds where PostgreSQL gives 23503. A comparison with random triggers showed that twice in 16 seeds. No orphan results.
+
+**Open.** If both kinds of trigger may use the descendants of several deleted rows, the early ones still fire first. No single point is right there, and the write path cannot run one row's actions alone.
+
+**Tests.** `routines/trigger_name_order.test`. `TriggerNameOrderTest` is an expected failure.
