@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import org.junit.jupiter.api.extension.RegisterExtension;
+import io.kindb.testing.PostgresServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores scripts that are not plain dumps: with transactions, or in another layout. */
 @Timeout(300)
 class RestoreScriptTest {
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
   @TempDir static Path directory;
   private static TestCluster cluster;
 
@@ -152,6 +155,27 @@ class RestoreScriptTest {
         _ -> {});
 
     assertThat(listTaskIds()).containsExactly(-100L, 1L, 2L, 3L, 4L);
+  }
+
+  /** Like a node of release 0.4.0, PostgreSQL accepts the restore's setting and ignores it. */
+  @Test
+  void serverThatCannotSkipTriggersGetsRowsOnlyWhileItHasNone() throws Exception {
+    ConnectionSource target = () -> DriverManager.getConnection(POSTGRES.getJdbcUrl());
+    Path file =
+        Files.writeString(directory.resolve("rows.sql"), "COPY items (id) FROM stdin;\n1\n\\.\n");
+    try (var session = SqlSession.open(target.openConnection(), "CREATE TABLE items (id int)")) {
+      session.execute(
+          """
+          CREATE FUNCTION negate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := -NEW.id; RETURN NEW; END';
+          CREATE TRIGGER negate BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION negate()""");
+      assertThatThrownBy(() -> Restore.runScript(target, file, 1, _ -> {}))
+          .hasMessageContaining("would fire the INSERT triggers of items");
+
+      session.execute("ALTER TABLE items DISABLE TRIGGER negate");
+      Restore.runScript(target, file, 1, _ -> {});
+
+      assertThat(session.queryStrings("TABLE items")).containsExactly("1");
+    }
   }
 
   @Test

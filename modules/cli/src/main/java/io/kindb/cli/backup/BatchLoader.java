@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import java.util.stream.Stream;
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlSession;
 import io.kindb.sql.execution.CopyFrom;
@@ -54,6 +55,20 @@ final class BatchLoader implements AutoCloseable {
       connections.add(source.openConnection());
     }
     idleConnections = new ArrayBlockingQueue<>(connectionCount, false, connections);
+  }
+
+  /** Returns whether the node of each connection knows the setting, which none may have set yet. */
+  boolean canSkipTriggers(Connection mainConnection) throws SQLException {
+    for (Connection connection :
+        Stream.concat(Stream.of(mainConnection), connections.stream()).toList()) {
+      if (new SqlSession(connection)
+          .queryStrings(
+              "SELECT 1 WHERE current_setting(?, true) IS NOT NULL", CopyFrom.SKIP_TRIGGERS_SETTING)
+          .isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Runs {@code sql}, such as SET TimeZone, on every connection. No batch may be running. */

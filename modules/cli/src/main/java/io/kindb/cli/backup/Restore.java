@@ -50,6 +50,10 @@ public final class Restore {
   /** The SQLSTATEs of a valid expression that disagrees with a row. */
   private static final Pattern ROW_ERROR = Pattern.compile("22|23");
 
+  /** The tables with an enabled INSERT trigger. */
+  private static final String TRIGGERED_TABLES_QUERY =
+      "SELECT DISTINCT tgrelid::regclass::text FROM pg_catalog.pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgtype::int & 4 <> 0";
+
   private final ScriptReader script;
   private final Connection connection;
   private final BatchLoader loader;
@@ -63,6 +67,7 @@ public final class Restore {
   private @Nullable UnstableDefinitions unstableDefinitions;
 
   private boolean hasOlderRules;
+  private boolean canSkipTriggers;
   private boolean skipsTriggers;
   private long rowCount;
   private boolean mayHaveRolledBackRows;
@@ -144,6 +149,7 @@ public final class Restore {
   }
 
   private String runStatements() throws IOException, InterruptedException, SQLException {
+    canSkipTriggers = runOnConnection(() -> loader.canSkipTriggers(connection));
     try {
       runScriptSteps();
     } catch (CommandException exception) {
@@ -322,14 +328,27 @@ public final class Restore {
    * The rows of a dump have fired their triggers in its source. The setting is off during all other
    * statements, so their triggers are complete, and no rollback or reset changes it.
    */
-  private void setSkipsTriggers(boolean skips) throws SQLException {
+  private void setSkipsTriggers(boolean skips) throws IOException, InterruptedException, SQLException {
     if (skips != skipsTriggers) {
+      if (skips && !canSkipTriggers) {
+        checkNoInsertTrigger();
+      }
       skipsTriggers = skips;
       new SqlSession(connection)
           .execute(
               skips
                   ? BatchLoader.SKIP_TRIGGERS_STATEMENT
                   : "RESET " + CopyFrom.SKIP_TRIGGERS_SETTING);
+    }
+  }
+
+  private void checkNoInsertTrigger() throws IOException, InterruptedException, SQLException {
+    List<String> tableNames =
+        runOnConnection(() -> new SqlSession(connection).queryStrings(TRIGGERED_TABLES_QUERY));
+    if (!tableNames.isEmpty()) {
+      throw new CommandException(
+          "the statement that ends at line %d did not run, because a node of an earlier release would fire the INSERT triggers of %s. Restore through an upgraded node, or disable them",
+          script.getLineNumber(), String.join(", ", tableNames));
     }
   }
 

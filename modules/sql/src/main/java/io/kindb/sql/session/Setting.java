@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.execution.CopyFrom;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.ReplicationSlots;
@@ -100,6 +101,8 @@ enum Setting {
   SESSION_AUTHORIZATION("session_authorization", "kindb", true, UnaryOperator.identity()),
   SESSION_REPLICATION_ROLE(
       "session_replication_role", "origin", false, SettingParsers.acceptOnly("origin")),
+  SKIP_INSERT_TRIGGERS(
+      CopyFrom.SKIP_TRIGGERS_SETTING, "off", false, SettingParsers::normalizeBoolean),
   STANDARD_CONFORMING_STRINGS(
       "standard_conforming_strings", "on", true, SettingParsers.acceptOnlyBoolean("on")),
   STATEMENT_TIMEOUT(
