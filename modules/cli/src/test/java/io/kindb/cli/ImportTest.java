@@ -370,6 +370,47 @@ class ImportTest {
     assertTargetIsEmpty();
   }
 
+  /** The holder's index stands for one that the end of an upgrade rebuilds. */
+  @Test
+  void abortWaitsForAnIndexBuild() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items SELECT generate_series(1, 100000)");
+    assertSuccess(startImport());
+    try (Connection monitor = connectToTarget(0);
+        Connection builder = connectToTarget(0)) {
+      String token =
+          queryLines(
+                  monitor,
+                  "SELECT split_part(statement, '''', 2) FROM kindb.schema_changes WHERE statement LIKE '%readable' ORDER BY job_id DESC")
+              .getFirst();
+      execute(builder, LockSession.formatTokenSetting(token));
+      String processId = queryLines(builder, "SELECT pg_backend_pid()").getFirst();
+      var build =
+          new FutureTask<>(
+              () ->
+                  assertSqlState(
+                      builder, "CREATE INDEX ON items (md5(repeat(id::text, 30000)))", "57014"),
+              null);
+      Thread.startVirtualThread(build);
+      String query = "SELECT 1 FROM kindb.schema_changes WHERE ";
+      waitUntil(() -> !queryLines(monitor, query + "state = 'backfilling'").isEmpty());
+      String conflictQuery =
+          query
+              + "state = 'failed' AND statement LIKE 'DROP%' AND job_id > "
+              + queryLines(monitor, "SELECT max(job_id) FROM kindb.schema_changes").getFirst();
+
+      var abort = new FutureTask<>(() -> runImportCommand(0, "abort"));
+      Thread.startVirtualThread(abort);
+      waitUntil(() -> !queryLines(monitor, conflictQuery).isEmpty());
+      execute(monitor, "SELECT pg_cancel_backend(%s)".formatted(processId));
+
+      build.get();
+      assertSuccess(abort.get());
+    }
+    assertTargetIsEmpty();
+  }
+
   @Test
   void rowLargerThanTheHeapStopsTheImportAndNoNode() throws Exception {
     execute(source, "CREATE TABLE items (id int PRIMARY KEY, body text)");

@@ -152,7 +152,7 @@ public final class ImportClient implements AutoCloseable {
       ReverseSlot.dropSlots(control.session());
       ReverseSlot.createSlot(control.session(), slotName);
     }
-    control.getLock().publishAndUnlock();
+    retryUnlock(control.getLock()::publishAndUnlock);
   }
 
   /** No slot has recorded what the source has committed since the drain of another command. */
@@ -186,7 +186,39 @@ public final class ImportClient implements AutoCloseable {
   public void abortImport() throws SQLException, IOException, InterruptedException {
     awaitHandover(sendRequest(ControlTables.Action.ABORT, null));
     ReverseSlot.dropSlots(control.session());
-    control.getLock().discardAndUnlock();
+    retryUnlock(control.getLock()::discardAndUnlock);
+  }
+
+  private interface UnlockTransaction {
+    void runTransaction() throws SQLException;
+  }
+
+  /** The index rebuilds that follow an upgrade conflict with a transaction on their tables. */
+  private void retryUnlock(UnlockTransaction transaction)
+      throws SQLException, IOException, InterruptedException {
+    Retries.runWithRetries(
+        () -> {
+          try {
+            transaction.runTransaction();
+            return true;
+          } catch (SQLException exception) {
+            if (SqlSession.getSqlState(exception).equals("40001")) {
+              control.session().execute("ROLLBACK");
+              awaitIndexBuilds();
+            }
+            throw exception;
+          }
+        });
+  }
+
+  private void awaitIndexBuilds() throws SQLException, InterruptedException {
+    String query = "SELECT job_id FROM kindb.schema_changes WHERE state IN ('backfilling', 'validating')";
+    for (String jobId : control.session().queryStrings(query)) {
+      log.accept("Waiting for schema change %s of kindb.schema_changes".formatted(jobId));
+      while (control.session().queryStrings(query).contains(jobId)) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
   }
 
   /** Returns the final phase, once the nodes have stopped working on the import. */
