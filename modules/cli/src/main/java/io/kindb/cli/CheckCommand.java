@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.transaction.audit.AuditReport;
 import io.kindb.cli.client.CommandException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -37,12 +38,19 @@ final class CheckCommand extends SqlClientCommand {
     }
     if (incompleteReason != null) {
       throw new CommandException(
-          "the audit found %d violations, and is incomplete: %s", violationCount, incompleteReason);
+          "the audit found %s, and is incomplete: %s", formatViolationCount(violationCount), incompleteReason);
     }
     if (violationCount > 0) {
-      throw new CommandException("the audit found %d violations", violationCount);
+      throw new CommandException("the audit found %s", formatViolationCount(violationCount));
     }
     printLine("The cluster is clean.");
+  }
+
+  static String formatViolationCount(int listedCount) {
+    return (listedCount < AuditReport.MAX_LISTED_FINDINGS
+            ? "%d violations"
+            : "at least %d violations, and lists no more")
+        .formatted(listedCount);
   }
 
   private static String formatRow(ResultSet row) throws SQLException {

@@ -15,4 +15,6 @@ public record AuditReport(
     int partitionCount,
     long findingCount,
     List<Finding> findings,
-    int uncheckedReplicaCount) {}
+    int uncheckedReplicaCount) {
+  public static final int MAX_LISTED_FINDINGS = 1_000;
+}

@@ -5,8 +5,6 @@ import java.util.List;
 
 /** The counts and findings of an audit in progress. */
 final class AuditTally {
-  private static final int MAX_LISTED_FINDINGS = 1_000;
-
   private final List<Finding> findings = new ArrayList<>();
   private long findingCount;
   EntryDigest digest;
@@ -26,7 +24,7 @@ final class AuditTally {
 
   void addFinding(Finding finding) {
     findingCount++;
-    if (findings.size() < MAX_LISTED_FINDINGS) {
+    if (findings.size() < AuditReport.MAX_LISTED_FINDINGS) {
       findings.add(finding);
     }
   }
