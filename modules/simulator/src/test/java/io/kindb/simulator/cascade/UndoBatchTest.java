@@ -45,6 +45,17 @@ class UndoBatchTest extends UndoTestBase {
   }
 
   @Test
+  void everyRunListsTheSameSkippedKeys() {
+    client.query("INSERT INTO tasks SELECT -n, NULL, NULL, n FROM generate_series(1, 7000, 20) n");
+    String sql = "SELECT kindb.undo_delete('" + deleteId + "', %b)::text";
+
+    List<?> expectedReport = client.query(sql.formatted(false));
+
+    assertThat(expectedReport.toString()).contains("keys");
+    assertThat(otherClient.query(sql.formatted(true))).isEqualTo(expectedReport);
+  }
+
+  @Test
   void undoWithoutConflictsReadsNoKeyOrParentAndLocksNoRow() {
     int taskTableId = cluster.getLatestSchema().findTable("tasks").getId();
     int[] requestCount = {0};

@@ -231,6 +231,7 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
   private void addChange(Restoration restoration, boolean isReference, UndoReport.Outcome outcome) {
     report.addChange(
         new UndoReport.Category(restoration.item.change().tableId(), isReference, outcome, ""),
+        restoration.item,
         null);
   }
 
@@ -238,6 +239,7 @@ final class BatchRunner implements BatchAttempt.EarlierRows {
     report.addChange(
         new UndoReport.Category(
             restoration.item.change().tableId(), isReference, UndoReport.Outcome.SKIPPED, reason),
+        restoration.item,
         restoration.findKeyValues());
   }
 }

@@ -1,6 +1,5 @@
 package io.kindb.transaction.undo;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -10,6 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** What an undo has restored and skipped, or would, by table and reason. */
 public final class UndoReport {
   public static final int MAX_KEY_COUNT = 100;
+
+  /** Unlike the order in which responses and batches finish, it is the same in every run. */
+  private static final Comparator<Position> POSITION_ORDER =
+      Comparator.<Position>comparingInt(position -> position.page().partitionId())
+          .thenComparingLong(position -> position.page().pageId())
+          .thenComparingInt(Position::index);
+
+  private record Position(UndoItem.PageAddress page, int index) {}
 
   /** What happens to a deleted row or a nulled reference. */
   public enum Outcome {
@@ -27,7 +34,7 @@ public final class UndoReport {
 
   /** The number of changes in a category, and the primary keys of the first skipped ones. */
   public static final class Tally {
-    private final List<List<Object>> keys = new ArrayList<>(0);
+    private final SortedMap<Position, List<Object>> keysByPosition = new TreeMap<>(POSITION_ORDER);
     private long count;
 
     public long getCount() {
@@ -35,7 +42,7 @@ public final class UndoReport {
     }
 
     public List<List<Object>> getKeys() {
-      return keys;
+      return List.copyOf(keysByPosition.values());
     }
   }
 
@@ -51,11 +58,14 @@ public final class UndoReport {
   }
 
   /** {@code keyValues} is null unless the change is skipped and its key is known. */
-  void addChange(Category category, @Nullable List<Object> keyValues) {
+  void addChange(Category category, UndoItem item, @Nullable List<Object> keyValues) {
     Tally tally = talliesByCategory.computeIfAbsent(category, _ -> new Tally());
     tally.count++;
-    if (keyValues != null && tally.keys.size() < MAX_KEY_COUNT) {
-      tally.keys.add(keyValues);
+    if (keyValues != null) {
+      tally.keysByPosition.put(new Position(item.page(), item.index()), keyValues);
+      if (tally.keysByPosition.size() > MAX_KEY_COUNT) {
+        tally.keysByPosition.pollLastEntry();
+      }
     }
   }
 }
