@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns the columns that the SQL texts name
  * @param predicate the SQL text of the condition for a row to have an entry
  * @param semanticsVersion the last of {@link #SEMANTICS_VERSION} and {@link
- *     #SEARCH_SEMANTICS_VERSION} that all nodes had at the index's creation, or 0
+ *     #SEARCH_SEMANTICS_VERSION} that all nodes had at the index's creation, or 0, or {@link
+ *     #STALE_SEMANTICS_VERSION}
  * @param nullsNotDistinct whether a unique index treats NULL like a value
  */
 public record IndexExpressions(
@@ -41,6 +42,9 @@ public record IndexExpressions(
   /** The last cluster version that changed the result of text search. */
   public static final int SEARCH_SEMANTICS_VERSION = 6;
 
+  /** Marks a unique index whose rebuild has failed, and which may lack entries. */
+  public static final int STALE_SEMANTICS_VERSION = -1;
+
   /**
    * One part of the key.
    *
@@ -62,7 +66,7 @@ public record IndexExpressions(
           throw new IllegalStateException("no compiler for expressions=" + expressions);
         };
 
-    /** Returns {@link KeyFunction#STALE} if release 0.2.0 may have computed other entries. */
+    /** Returns {@link KeyFunction#STALE} if an earlier release may have computed other entries. */
     KeyFunction compileKey(IndexExpressions expressions);
 
     /** Returns whether the result of {@code check} depends on the row alone. */

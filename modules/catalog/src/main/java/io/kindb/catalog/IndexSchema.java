@@ -164,7 +164,7 @@ public final class IndexSchema {
   public static SqlException createStaleError(Index index) {
     return new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "index \"%s\" has the entries of release 0.2.0, and must be rebuilt"
+            "index \"%s\" has the entries of an earlier release, and must be rebuilt"
                 .formatted(index.name()))
         .withField(
             SqlException.Field.HINT,

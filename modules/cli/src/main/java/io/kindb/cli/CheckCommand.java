@@ -1,7 +1,7 @@
 package io.kindb.cli;
 
-import io.kindb.transaction.audit.AuditReport;
 import io.kindb.cli.client.CommandException;
+import io.kindb.transaction.audit.AuditReport;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -38,7 +38,8 @@ final class CheckCommand extends SqlClientCommand {
     }
     if (incompleteReason != null) {
       throw new CommandException(
-          "the audit found %s, and is incomplete: %s", formatViolationCount(violationCount), incompleteReason);
+          "the audit found %s, and is incomplete: %s",
+          formatViolationCount(violationCount), incompleteReason);
     }
     if (violationCount > 0) {
       throw new CommandException("the audit found %s", formatViolationCount(violationCount));

@@ -1,6 +1,5 @@
 package io.kindb.cli.backup;
 
-import java.util.stream.Stream;
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlSession;
 import io.kindb.sql.execution.CopyFrom;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 

@@ -328,7 +328,8 @@ public final class Restore {
    * The rows of a dump have fired their triggers in its source. The setting is off during all other
    * statements, so their triggers are complete, and no rollback or reset changes it.
    */
-  private void setSkipsTriggers(boolean skips) throws IOException, InterruptedException, SQLException {
+  private void setSkipsTriggers(boolean skips)
+      throws IOException, InterruptedException, SQLException {
     if (skips != skipsTriggers) {
       if (skips && !canSkipTriggers) {
         checkNoInsertTrigger();

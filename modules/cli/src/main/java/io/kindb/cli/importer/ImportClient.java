@@ -212,7 +212,8 @@ public final class ImportClient implements AutoCloseable {
   }
 
   private void awaitIndexBuilds() throws SQLException, InterruptedException {
-    String query = "SELECT job_id FROM kindb.schema_changes WHERE state IN ('backfilling', 'validating')";
+    String query =
+        "SELECT job_id FROM kindb.schema_changes WHERE state IN ('backfilling', 'validating')";
     for (String jobId : control.session().queryStrings(query)) {
       log.accept("Waiting for schema change %s of kindb.schema_changes".formatted(jobId));
       while (control.session().queryStrings(query).contains(jobId)) {

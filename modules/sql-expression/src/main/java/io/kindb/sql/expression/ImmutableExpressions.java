@@ -1,5 +1,7 @@
 package io.kindb.sql.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.EnumSet;
@@ -26,6 +28,25 @@ public final class ImmutableExpressions {
   /** Thread-safe. Throws 54000 for a call that exceeds the step limit of {@link LongCall}. */
   public static @Nullable Object evaluate(BoundExpression expression, @Nullable Object[] row) {
     return expression.evaluate(row, ConstantFolder.UNLIMITED_CONTEXT);
+  }
+
+  /** Gives each cast from {@code bigint} to {@code oid} the wrap-around of release 0.4.0. */
+  public static BoundExpression wrapOidCasts(BoundExpression expression) {
+    return expression.rewrite(
+        node -> {
+          if (!(node instanceof BoundCast cast)
+              || cast.operand().type().getScalarType() != SqlType.BIGINT
+              || cast.type().getScalarType() != SqlType.OID) {
+            return null;
+          }
+          // The values of both integer types are Longs, and those of integer still wrap around.
+          SqlType source = cast.type().isArray() ? SqlType.INTEGER_ARRAY : SqlType.INTEGER;
+          return new BoundCast(
+              wrapOidCasts(cast.operand()),
+              cast.type(),
+              cast.typeModifier(),
+              requireNonNull(Casts.findCast(source, cast.type())).conversion());
+        });
   }
 
   private static boolean readsState(BoundExpression node) {

@@ -33,9 +33,19 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
       return new BoundGeneration(GeneratedColumns.bindValue(expressions));
     }
     if (expressions.isInverted()) {
-      return InvertedKeys.compileKey(expressions, bind(FUNCTIONS, expressions, 0));
+      return InvertedKeys.compileKey(expressions, bindEntries(expressions));
     }
-    return ChangedExpressions.affectsIndex(expressions) ? STALE : bind(FUNCTIONS, expressions, 0);
+    return ChangedExpressions.affectsIndex(expressions) ? STALE : bindEntries(expressions);
+  }
+
+  /** An index of release 0.4.0 can have rows that only its rule for {@code oid} gives an entry. */
+  private static BoundIndex bindEntries(IndexExpressions expressions) {
+    BoundIndex bound = bind(FUNCTIONS, expressions, 0);
+    return expressions.semanticsVersion() >= IndexExpressions.SEARCH_SEMANTICS_VERSION
+        ? bound
+        : new BoundIndex(
+            bound.keys.stream().map(ImmutableExpressions::wrapOidCasts).toList(),
+            ImmutableExpressions.wrapOidCasts(bound.predicate));
   }
 
   /** Binds {@code expressions} over rows that hold the table's columns from {@code offset} on. */

@@ -52,7 +52,8 @@ public record ChangedExpressions(ExpressionBinder binder) {
   public static boolean affectsIndex(@Nullable IndexExpressions expressions) {
     return expressions != null
         && expressions.semanticsVersion() < IndexExpressions.SEMANTICS_VERSION
-        && affectsTexts(expressions.columns(), expressions.listComputedTexts());
+        && (expressions.semanticsVersion() == IndexExpressions.STALE_SEMANTICS_VERSION
+            || affectsTexts(expressions.columns(), expressions.listComputedTexts()));
   }
 
   /**
@@ -61,6 +62,7 @@ public record ChangedExpressions(ExpressionBinder binder) {
    */
   static boolean affectsSearchIndex(@Nullable IndexExpressions expressions) {
     if (expressions == null
+        || expressions.semanticsVersion() == IndexExpressions.STALE_SEMANTICS_VERSION
         || expressions.semanticsVersion() >= IndexExpressions.SEARCH_SEMANTICS_VERSION) {
       return false;
     }

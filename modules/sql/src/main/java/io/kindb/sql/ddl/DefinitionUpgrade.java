@@ -62,7 +62,7 @@ record DefinitionUpgrade(
     for (Index index : table.indexes()) {
       if (index.state() == ElementState.PUBLIC
           && ChangedExpressions.affectsIndex(index.expressions())) {
-        upgrades.add(createIndexUpgrade(table, index));
+        upgrades.add(createIndexUpgrade(table, index, null));
       }
     }
     for (Column column : table.columns()) {
@@ -94,15 +94,35 @@ record DefinitionUpgrade(
                 index.state() == ElementState.PUBLIC
                     && ChangedExpressions.affectsSearchIndex(index.expressions())
                     && DatabaseLock.isReadable(catalog, table))
-        .map(index -> createIndexUpgrade(table, index))
+        .map(
+            index ->
+                createIndexUpgrade(
+                    table,
+                    index,
+                    index.kind() == Index.Kind.UNIQUE ? createInvalidation(table, index) : null))
         .toList();
   }
 
-  private static DefinitionUpgrade createIndexUpgrade(Table table, Index index) {
+  /** The old entries of an index with new duplicates would hide rows, and admit more duplicates. */
+  private static DefinitionUpgrade createInvalidation(Table table, Index index) {
+    Index stale =
+        index.withExpressions(
+            requireNonNull(index.expressions())
+                .withSemanticsVersion(IndexExpressions.STALE_SEMANTICS_VERSION));
+    return new DefinitionUpgrade(
+        "-- Stop using the index " + formatName(table.namespace(), index.name()),
+        draft ->
+            draft.editTable(
+                table.id(), builder -> builder.indexes.set(builder.indexes.indexOf(index), stale)),
+        null);
+  }
+
+  private static DefinitionUpgrade createIndexUpgrade(
+      Table table, Index index, @Nullable DefinitionUpgrade fallback) {
     return new DefinitionUpgrade(
         "REINDEX INDEX " + formatName(table.namespace(), index.name()),
         draft -> replaceIndex(draft, table, index),
-        null);
+        fallback);
   }
 
   /** A name without a schema means a relation of {@code namespace}, or else of {@code public}. */

@@ -66,9 +66,9 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
     return rebound.columns().equals(old.columns()) && rebound.keys().equals(old.keys())
         ? index
         : index.withExpressions(
-            ChangedExpressions.affectsSearchIndex(old)
-                ? rebound.withSemanticsVersion(old.semanticsVersion())
-                : rebound);
+            // The entries stay, so they keep the rules of the release that computed them.
+            rebound.withSemanticsVersion(
+                Math.max(old.semanticsVersion(), IndexExpressions.SEMANTICS_VERSION)));
   }
 
   private boolean isUnchanged(Column old) {

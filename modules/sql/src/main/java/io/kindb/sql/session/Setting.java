@@ -1,9 +1,9 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.execution.CopyFrom;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.ReplicationSlots;
+import io.kindb.sql.execution.CopyFrom;
 import io.kindb.sql.expression.TextSearchFunctions;
 import io.kindb.sql.search.SearchConfiguration;
 import io.kindb.sql.type.TimeZones;

@@ -133,6 +133,43 @@ class DefinitionUpgradeTest {
   }
 
   @Test
+  void uniqueSearchIndexIsStaleAfterAFailedRebuild() {
+    fixture.executeStatements(
+        "CREATE UNIQUE INDEX a ON items ((to_tsvector('simple', label)::text))");
+    setReleasedVersion();
+
+    fixture.editCatalog(getTable(), listSearchUpgrades().getFirst().fallback().edit());
+
+    assertThat(compileKey()).isSameAs(IndexExpressions.KeyFunction.STALE);
+    assertThat(listSearchUpgrades()).isEmpty();
+    assertThat(listUpgrades()).singleElement().matches(upgrade -> upgrade.fallback() == null);
+    applyOnlyUpgrade();
+    assertThat(compileKey()).isNotSameAs(IndexExpressions.KeyFunction.STALE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "((id::bigint::oid::bigint))",
+        "(((ARRAY[id::bigint]::oid[])[1]::bigint))",
+        "((id + 4294967296)) WHERE id::bigint::oid > 5"
+      })
+  void releasedIndexKeepsTheEntryOfANegativeOidEvenAfterARename(String definition) {
+    var row = new Object[] {-1L};
+    createReleasedIndex(definition);
+    fixture.executeStatements("ALTER TABLE items RENAME id TO number");
+    assertThat(compileKey().computeKeyValues(row)).containsExactly(4294967295L);
+
+    fixture.executeStatements(
+        "DROP INDEX a; CREATE INDEX ON items " + definition.replaceAll("\\bid\\b", "number"));
+    assertThatThrownBy(() -> compileKey().computeKeyValues(row)).hasMessage("oid out of range");
+  }
+
+  private IndexExpressions.KeyFunction compileKey() {
+    return BoundIndex.compileKey(getTable().indexes().getFirst().expressions());
+  }
+
+  @Test
   void refusesToAlterATableWithAStaleIndex() {
     createOlderDefinitions("CREATE INDEX a ON items ((ratio::text))");
 
@@ -186,6 +223,10 @@ class DefinitionUpgradeTest {
     fixture.executeStatements(
         "ALTER TABLE items ADD query tsquery, ADD words tsvector; CREATE INDEX a ON items "
             + definition);
+    setReleasedVersion();
+  }
+
+  private void setReleasedVersion() {
     editTable(
         builder ->
             builder.indexes.replaceAll(
