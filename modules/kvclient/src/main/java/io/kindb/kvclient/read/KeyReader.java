@@ -108,7 +108,12 @@ public final class KeyReader {
     if (snapshot != null) {
       SnapshotPin pin = snapshot.getPin();
       if (pin != null && pin.isOverdue()) {
-        return Promise.failed(restartWithGlobalTimestamp());
+        RetryException restart = restartWithGlobalTimestamp();
+        snapshot.requireFullPin();
+        return Promise.failed(restart);
+      }
+      if (uncertainScansAllowed) {
+        snapshot.requireFullPin();
       }
       snapshot.setPinLazy(false);
     }

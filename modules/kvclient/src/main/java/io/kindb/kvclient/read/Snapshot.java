@@ -57,6 +57,9 @@ public final class Snapshot {
   private int restartCount;
   private int globalTimestampCount;
 
+  /** Whether an attempt has shown that the statement is too large or too slow for a lazy pin. */
+  private boolean needsFullPin;
+
   /** The reads that the attempt may still make with a lazy {@link SnapshotPin}. */
   private int remainingLazyReadCount;
 
@@ -82,6 +85,7 @@ public final class Snapshot {
     close();
     var replacement = new Snapshot(gateway);
     replacement.globalTimestampCount = globalTimestampCount;
+    replacement.needsFullPin = needsFullPin || (pin != null && isLongRunning());
     return replacement;
   }
 
@@ -93,13 +97,26 @@ public final class Snapshot {
 
   /** Must precede each read of {@code readCount} rows or pages. */
   void countReads(int readCount) {
-    remainingLazyReadCount = Math.max(0, remainingLazyReadCount - readCount);
+    if (readCount < remainingLazyReadCount) {
+      remainingLazyReadCount -= readCount;
+    } else if (remainingLazyReadCount > 0) {
+      requireFullPin();
+    }
+  }
+
+  /** Rules out a lazy pin for this attempt, and for the later ones of its statement. */
+  void requireFullPin() {
+    needsFullPin = true;
     updatePin();
+  }
+
+  private boolean isLongRunning() {
+    return gateway.loop().getMonotonicMillis() - startMillis >= MAX_UNPINNED_MILLIS;
   }
 
   private void updatePin() {
     if (pin != null) {
-      pin.setLazy(remainingLazyReadCount > 0 && globalTimestampCount <= MAX_LAZY_TIMESTAMP_COUNT);
+      pin.setLazy(!needsFullPin && remainingLazyReadCount > 0 && globalTimestampCount <= MAX_LAZY_TIMESTAMP_COUNT);
     }
   }
 
@@ -346,9 +363,8 @@ public final class Snapshot {
    * small statement takes a later one, since the barrier of a global one delays every commit.
    */
   void restartAfterHistoryLoss() {
-    if (findReadSet() == null
-        || readSet.isLarge()
-        || gateway.loop().getMonotonicMillis() - startMillis >= MAX_UNPINNED_MILLIS) {
+    needsFullPin |= isLongRunning();
+    if (findReadSet() == null || readSet.isLarge() || isLongRunning()) {
       restartWithGlobalTimestamp();
     } else {
       restartAfterConflict();

@@ -2,6 +2,7 @@ package io.kindb.simulator.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
@@ -13,6 +14,8 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Slow queries that frequent schema changes have forced to take a global snapshot. */
 class LazyPinTest extends TwoClientTestBase {
@@ -66,6 +69,38 @@ class LazyPinTest extends TwoClientTestBase {
     assertThat(runBesideSchemaChanges(CHAIN_SQL, 1_600).rows()).hasSize(1);
 
     assertThat(pinnedPartitionIds).hasSize(PARTITION_COUNT);
+  }
+
+  /** The first attempt shows that the query is too slow or too large for a lazy pin. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          12  | 1 | SELECT version FROM links WHERE id = first.next_id
+          1.5 | 1 | SELECT count(DISTINCT id) FROM large WHERE id > first.next_id
+          4   | 3 | SELECT max(version) FROM generate_series(first.next_id, 399) n JOIN links ON id = n
+          """)
+  void slowQueryLosesNoAttemptToALazyPin(double seconds, long maxRestartCount, String laterSql) {
+    client.query("CREATE TABLE large (id int PRIMARY KEY)");
+    client.query("INSERT INTO large SELECT generate_series(1, 10000)");
+
+    Promise<SqlResult> result =
+        client.execute(
+            """
+            SELECT (%s) FROM
+              (SELECT next_id, pg_sleep(%s)::text AS pause FROM links WHERE id = 1 OFFSET 0) first
+            WHERE pause IS NOT NULL"""
+                .formatted(laterSql, seconds));
+    while (!result.isDone()) {
+      if (seconds > 3) {
+        otherClient.query("UPDATE links SET version = version + 1 WHERE id = 2");
+      }
+      simulation.runFor(300);
+    }
+
+    result.getValue().requireSuccess();
+    assertThat(cluster.countRetries(0, Reason.READ_RESTART)).isBetween(1L, maxRestartCount);
   }
 
   private SqlResult runBesideSchemaChanges(String sql, long readDelayMillis) {
