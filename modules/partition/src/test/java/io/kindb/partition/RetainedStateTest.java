@@ -179,6 +179,23 @@ class RetainedStateTest extends PartitionTestBase {
     assertThat(readValue(getParentKey(4), PINNED)).isEqualTo(0L);
   }
 
+  /** A transfer goes ahead like this once it has been postponed for the longest time. */
+  @Test
+  @ExpectedFailure("a handover has the removed range, but no retained state")
+  void retainedStateFollowsALeadershipTransfer() {
+    long timestamp = closeBarrier(openBarrier());
+    commit(deleteRow(getParentKey(1)));
+    partition.beginTransfer();
+    partition.finishTransfer();
+    partition.applyLog();
+
+    pinTimestamp(timestamp);
+
+    List<byte[]> keys = List.of(createChild(CHILD_COUNT - 1, 1).key());
+    assertThat(partition.call(new PartitionRequest.GetRows(TAG, PINNED, keys)))
+        .isInstanceOf(PartitionResponse.Rows.class);
+  }
+
   @Test
   void transferAwaitsThePinOfARetainedRange() {
     long timestamp = closeBarrier(openBarrier());
