@@ -5,7 +5,7 @@
 - **Cause:** Only the old leader had the storage snapshot with those rows.
 - **Fix:** A leader postpones a transfer while a retained state precedes a range removal, and removes no subtree meanwhile.
 - **Rejected without a trial:** A storage snapshot on every follower, which a replica that has just moved would lack. Pins at the former leader, which would have to follow the successor's commits.
-- **Cost:** Such a transfer, and the partition's next large co-located cascades, wait for about 3 to 5 s. A dropped table or index counts as a range too. A stopping node waits 4 s for its handovers instead of 2.
+- **Cost:** Such a transfer, and the partition's next large co-located cascades, wait for about 3 to 5 s. A dropped table or index counts as a range too. A stopping node waits [7 s](postponed-transfer-never-happened.md) for its handovers instead of 2.
 - **Open:** The delay ends after 5 s, so that a degraded node still gives up the partition. A wide cascade that keeps removing ranges of entries beside new snapshots can outlast it (`RetainedStateTest.continuedRangeRemovalsEndNoSnapshotAtATransfer`). So can over 4 MiB of single rows, as before.
 - **Test:** `YoungSnapshotTest.transactionsOutlastRangeRemovalsAndTransfers`. Its first version passed without the fix: the delete's own commit removed some of its 1,100 rows, and too few remained for a range.
-  The expected failure forced a transfer without asking the leader, so `RetainedStateTest.transferAwaitsThePinOfARetainedRange` replaces it.
+  `RetainedStateTest.transferAwaitsThePinOfARetainedRange` covers the delay. `retainedStateFollowsALeadershipTransfer` stays an expected failure, since it shows the transfer that follows the 5 s.

@@ -18,6 +18,7 @@ import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.TransactionShares;
+import io.kindb.partition.leader.TransferDelay;
 import io.kindb.partition.leader.cascade.DeleteBudget;
 import io.kindb.partition.leader.commit.PrepareRequestBudget;
 import io.kindb.replication.InvalidStoreException;
@@ -63,7 +64,8 @@ public final class Node implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
-  private static final long HAND_OVER_TIMEOUT_MILLIS = 4_000;
+  /** A transfer that is postponed for the longest time must still be able to finish. */
+  private static final long HAND_OVER_TIMEOUT_MILLIS = TransferDelay.MAX_DELAY_MILLIS + 2_000;
 
   /** Covers a heartbeat and the peers' next tick, and lets gateways follow their redirects. */
   private static final long STOP_NOTICE_MILLIS = 300;

@@ -116,7 +116,10 @@ public final class Snapshot {
 
   private void updatePin() {
     if (pin != null) {
-      pin.setLazy(!needsFullPin && remainingLazyReadCount > 0 && globalTimestampCount <= MAX_LAZY_TIMESTAMP_COUNT);
+      pin.setLazy(
+          !needsFullPin
+              && remainingLazyReadCount > 0
+              && globalTimestampCount <= MAX_LAZY_TIMESTAMP_COUNT);
     }
   }
 

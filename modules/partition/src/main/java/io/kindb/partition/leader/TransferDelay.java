@@ -10,7 +10,7 @@ import io.kindb.runtime.Unit;
  */
 public final class TransferDelay {
   /** Exceeds the time for which a state is retained after its last snapshot. */
-  private static final long MAX_DELAY_MILLIS = 5_000;
+  public static final long MAX_DELAY_MILLIS = 5_000;
 
   /** Exceeds the interval at which a postponed transfer is attempted again. */
   private static final long ATTEMPT_TIMEOUT_MILLIS = 1_500;

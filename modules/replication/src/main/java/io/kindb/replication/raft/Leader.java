@@ -43,6 +43,9 @@ public final class Leader {
   private @Nullable MemberProgress transferTarget;
   private int transferTicks;
 
+  /** The target of a transfer that was not admitted, which each tick attempts again. */
+  private int postponedTargetNodeId = Network.NO_NODE;
+
   /** {@code recovery} is the first entry of the winner of a {@link RecoveryElection}. */
   Leader(RaftState state, @Nullable Rejoin recovery) {
     this.state = state;
@@ -121,13 +124,16 @@ public final class Leader {
   /** Starts a transfer if {@code nodeId} is a voter that has caught up. Returns whether it did. */
   public boolean transferLeadership(int nodeId) {
     MemberProgress peer = members.findPeer(nodeId);
-    if (!isServing()
-        || peer == null
-        || !peer.isVoter
-        || !peer.isCaughtUp(MAX_TRANSFER_LAG)
-        || !state.context.admitTransfer()) {
+    if (!isServing() || peer == null || !peer.isVoter || !peer.isCaughtUp(MAX_TRANSFER_LAG)) {
       return false;
     }
+    if (!state.context.admitTransfer()) {
+      if (postponedTargetNodeId == Network.NO_NODE) {
+        postponedTargetNodeId = nodeId;
+      }
+      return false;
+    }
+    postponedTargetNodeId = Network.NO_NODE;
     byte[] handoverCommand = state.context.createHandoverCommand();
     if (handoverCommand != null) {
       propose(handoverCommand);
@@ -254,7 +260,10 @@ public final class Leader {
         return true;
       }
     }
-    return !isServing() || !members.local.isVoter || log.hasUncommittedConfiguration();
+    return !isServing()
+        || postponedTargetNodeId != Network.NO_NODE
+        || !members.local.isVoter
+        || log.hasUncommittedConfiguration();
   }
 
   void tick() {
@@ -268,6 +277,11 @@ public final class Leader {
     continueTransfer();
     if (isServing() && members.isAdditionBlocked()) {
       interruptService();
+    }
+    if (postponedTargetNodeId != Network.NO_NODE) {
+      int nodeId = postponedTargetNodeId;
+      postponedTargetNodeId = Network.NO_NODE;
+      transferLeadership(nodeId);
     }
     if (!members.local.isVoter) {
       transferLeadershipToAny(log.getLatestConfiguration().voters());
