@@ -1,9 +1,12 @@
 package io.kindb.transaction;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
@@ -23,6 +26,7 @@ import java.util.stream.Stream;
 final class CatalogBuilder {
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, ForeignKey> foreignKeys = new LinkedHashMap<>();
+  private final List<CatalogObject> objects = new ArrayList<>();
   private int nextId = Catalog.INITIAL.nextId();
 
   /** The optional clauses and the rollout state of a foreign key. */
@@ -178,6 +182,12 @@ final class CatalogBuilder {
     return this;
   }
 
+  CatalogBuilder lockDatabase(String token) {
+    objects.add(
+        new DatabaseLock(nextId++, DatabaseEntry.DEFAULT.id(), token, /* allowsReads= */ true));
+    return this;
+  }
+
   Catalog build(long version) {
     return new Catalog(
         version,
@@ -185,7 +195,7 @@ final class CatalogBuilder {
         List.copyOf(tables.values()),
         List.copyOf(foreignKeys.values()),
         List.of(),
-        List.of());
+        List.copyOf(objects));
   }
 
   static Index findIndex(Table table, String columnName, Index.Kind kind) {

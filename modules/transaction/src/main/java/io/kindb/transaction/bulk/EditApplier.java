@@ -21,6 +21,8 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowReader;
+import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.ConstraintErrors;
 import java.util.List;
 
@@ -93,7 +95,8 @@ public record EditApplier(Gateway gateway, ConstraintErrors errors, String token
       Schema schema, List<RowEdit> edits, long maxStoredBytes, TransactionId age) {
     var rows = new EditedRows(errors, gateway.loop(), maxStoredBytes);
     var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
-    return rows.readRows(new KeyReader(gateway, schema, null, () -> {}), edits)
+    var reader = new KeyReader(gateway, schema, null, () -> {});
+    return rows.readRows(reader, edits)
         .then(_ -> Slices.forEach(gateway.loop(), edits, rows::applyEdit))
         .then(_ -> rows.addWrites(request))
         .then(
@@ -101,14 +104,17 @@ public record EditApplier(Gateway gateway, ConstraintErrors errors, String token
               DiskSpaceCheck.checkRequest(gateway.cluster(), request);
               return gateway.committer().commit(request, age);
             })
-        .map(
+        .then(
             outcome ->
                 switch (outcome) {
-                  case CommitOutcome.Committed _ -> Unit.VALUE;
+                  case CommitOutcome.Committed _ -> Promise.done();
+                  case CommitOutcome.Aborted(AbortReason reason, Condition.NoEntries range)
+                      when reason == AbortReason.ENTRIES_EXIST ->
+                      rows.checkUniqueKey(
+                              new RowReader(reader, new WriteBuffer(gateway)), range.key())
+                          .then(_ -> Promise.failed(RetryException.forAbort(reason, null)));
                   case CommitOutcome.Aborted(AbortReason reason, Condition condition) ->
-                      throw condition != null
-                              && (reason == AbortReason.ROW_EXISTS
-                                  || reason == AbortReason.ENTRIES_EXIST)
+                      throw condition != null && reason == AbortReason.ROW_EXISTS
                           ? rows.createDuplicateError(condition.key())
                           : RetryException.forAbort(reason, null);
                   case CommitOutcome.Unknown _ ->

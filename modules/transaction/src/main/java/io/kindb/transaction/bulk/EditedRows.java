@@ -24,6 +24,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.constraint.RowConditions;
@@ -258,6 +259,26 @@ final class EditedRows {
         throw createDuplicateError(newKey);
       }
     }
+  }
+
+  /**
+   * Fails with 23505 if a row that the edits do not change has the UNIQUE {@code key}. An entry
+   * alone proves nothing, since the previous batch may not have removed it yet.
+   */
+  Promise<Unit> checkUniqueKey(RowReader reader, byte[] key) {
+    TableSchema table = requireNonNull(putsByUniqueKey.get(key)).table();
+    return reader
+        .matchPrefix(table, table.getIndex(Keys.getRelationId(key)), key)
+        .map(
+            matches -> {
+              for (Row row : matches.getRows()) {
+                Slot slot = slotsByKey.get(row.key());
+                if (slot == null || !slot.isEdited) {
+                  throw createDuplicateError(key);
+                }
+              }
+              return Unit.VALUE;
+            });
   }
 
   /** {@code key} is the primary key or a UNIQUE key of a written row. */
