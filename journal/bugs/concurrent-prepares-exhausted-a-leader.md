@@ -19,6 +19,8 @@ So a request that waited for memory, for a lock or for its next turn counted now
 
 **Wrong guess.** I suspected the sliced evaluation, which lets prepares overlap. But 0.4.0 has none, and one dump had a single evaluation in progress.
 
-**Not covered.** A request is counted only once it is decoded, and not while it waits for a barrier or an election.
+**Open.** A request is counted only once it is decoded, and not while it waits for a barrier or an election.
+And a node's limits as a gateway, a leader and a follower together exceed its heap. With a dozen clients whose transactions had 12 to 25 MB of wide rows in one partition, one 1 GB node still exited in one of four runs.
+Histograms of other nodes, at 400 of 410 MB, showed two such transactions of their own clients, or one beside three prepares.
 
 **Test.** `PrepareRequestBudgetTest`.
