@@ -77,6 +77,20 @@ class ReleasedDumpTest {
         .hasMessageContaining("different");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT_USER", "current_setting('app.day', true)"})
+  void restoresACheckWithASessionValueAsNotValid(String value) throws Exception {
+    String column = "  day text CONSTRAINT by_session CHECK (day <> %s),".formatted(value);
+
+    TestCluster.Result result =
+        restoreDump(readDumpWithValidPairs().replace("  day text,", column));
+
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    assertThat(queryValue(ROW_COUNT_QUERY)).isEqualTo("2 2 3 3");
+    assertThat(queryValue(CHECKS_QUERY + "false")).isEqualTo("by_session " + VIOLATED_CHECKS);
+    assertThat(queryValue(CHECKS_QUERY + "true")).isEqualTo("has_words positive short");
+  }
+
   @Test
   void restoresAllRowsAndListsTheDefinitionsThatHaveNoNotValidForm() throws Exception {
     TestCluster.Result result = restoreDump(readDump());

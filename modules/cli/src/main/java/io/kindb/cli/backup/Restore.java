@@ -50,6 +50,9 @@ public final class Restore {
   /** The SQLSTATEs of a valid expression that disagrees with a row. */
   private static final Pattern ROW_ERROR = Pattern.compile("22|23");
 
+  /** Also 0A000, since a validation cannot read the user, the database or a setting. */
+  private static final Pattern VALIDATION_ERROR = Pattern.compile(ROW_ERROR.pattern() + "|0A000");
+
   /** The tables with an enabled INSERT trigger. */
   private static final String TRIGGERED_TABLES_QUERY =
       "SELECT DISTINCT tgrelid::regclass::text FROM pg_catalog.pg_trigger WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgtype::int & 4 <> 0";
@@ -173,7 +176,7 @@ public final class Restore {
             mayHaveRolledBackRows ? ", less any that the script rolled back" : "");
     if (!unvalidatedConstraints.isEmpty()) {
       summary +=
-          " Some fail %d constraints, whose results depend on the release, the clock or the session. These are NOT VALID, and apply only to later writes:%n%s"
+          " Some fail %d constraints, or cannot be validated against them, since the results depend on the release, the clock or the session. These are NOT VALID, and apply only to later writes:%n%s"
               .formatted(
                   unvalidatedConstraints.size(),
                   String.join(System.lineSeparator(), unvalidatedConstraints));
@@ -230,7 +233,7 @@ public final class Restore {
       try {
         runStatement(constraint.addition());
       } catch (SQLException exception) {
-        if (!matchesSqlState(ROW_ERROR, exception)) {
+        if (!matchesSqlState(VALIDATION_ERROR, exception)) {
           throw new CommandException(
               "%s failed: %s", constraint.addition(), exception.getMessage());
         }
