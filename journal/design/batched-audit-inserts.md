@@ -22,7 +22,7 @@ Three nodes with one loop each shared three CPUs, at a load average of 40 to 65 
 | 50,000 tasks and 450,000 comments, 64 partitions, one run | 189 in all, earlier and on four CPUs | 26.3, 17.8 |
 | 500,000 children of one row, 12 partitions | 175, then 40001 | 21.2 and 20.5, then 40001 |
 
-In the last case one partition has all 500,000 entries. Its commit loses the locks with either build, and has no effect.
+In the last case one partition has all 500,000 entries. Its commit lost the locks with either build, which [a later change](../bugs/huge-delete-lost-its-locks-in-a-pause.md) addresses.
 
 ## What remains
 

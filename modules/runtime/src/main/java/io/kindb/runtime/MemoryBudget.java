@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class MemoryBudget {
   private long partialInputBytes;
   private volatile boolean isSmallReserveLow;
   private volatile boolean isUnderPressure;
+  private final AtomicBoolean hasCollectionRequest = new AtomicBoolean();
   private volatile Runnable youngCollector = () -> {};
 
   public MemoryBudget(long capacityBytes) {
@@ -88,7 +90,13 @@ public final class MemoryBudget {
    * ones from adding to one long pause.
    */
   public void requestYoungCollection() {
+    hasCollectionRequest.set(true);
     youngCollector.run();
+  }
+
+  /** Returns whether {@link #requestYoungCollection} was called since the last poll. */
+  public boolean pollCollectionRequest() {
+    return hasCollectionRequest.getAndSet(false);
   }
 
   /**

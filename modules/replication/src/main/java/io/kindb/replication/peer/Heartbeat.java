@@ -22,6 +22,7 @@ import io.kindb.runtime.codec.RecordCodec;
  *     other peers. Its late echoes are then no evidence against the recipient
  * @param isDeferrable whether this is a periodic heartbeat on a link that is up
  * @param hasDivergedReplica whether a replica of the sender knows that its group has two histories
+ * @param expectsPauses whether the sender has recently worked on a huge transaction
  */
 record Heartbeat(
     long sequence,
@@ -36,7 +37,8 @@ record Heartbeat(
     NodeHealth health,
     boolean isCongested,
     boolean isDeferrable,
-    @Since(6) boolean hasDivergedReplica)
+    @Since(6) boolean hasDivergedReplica,
+    @Since(6) boolean expectsPauses)
     implements Deferrable {
   static final Topic<Heartbeat> TOPIC = new Topic<>(1, RecordCodec.create(Heartbeat.class));
 }

@@ -37,6 +37,9 @@ public final class PeerMonitor {
   private static final int SAVE_INTERVAL_TICKS = 10;
   private static final int RETENTION_TICKS = 50;
 
+  /** Covers the checks and the commit that follow the last growth of a huge transaction. */
+  private static final int EXPECTED_PAUSE_TICKS = 150;
+
   private final EventLoop loop;
   private final Network network;
   private final int loopCount;
@@ -54,6 +57,7 @@ public final class PeerMonitor {
   private long heartbeatSequence;
   private long tickCount;
   private long nextTickNanos;
+  private long pausesEndTick;
   private boolean isRunning;
   private boolean hasStalledLoop;
   private boolean hasSeenDivergence;
@@ -194,6 +198,9 @@ public final class PeerMonitor {
     }
     long timerDelayNanos = loop.getMonotonicNanos() - nextTickNanos;
     checkLoops(timerDelayNanos);
+    if (loop.getMemoryBudget().pollCollectionRequest()) {
+      pausesEndTick = tickCount + EXPECTED_PAUSE_TICKS;
+    }
     boolean wasDegraded = getHealthView().local().isDegraded();
     healthMonitor.countTick(
         ++tickCount,
@@ -291,7 +298,8 @@ public final class PeerMonitor {
             healthMonitor.getReportedHealth(),
             healthMonitor.isCongested(peer.linkHealth),
             isDeferrable,
-            healthMonitor.reportsDivergence());
+            healthMonitor.reportsDivergence(),
+            tickCount < pausesEndTick);
     loop.getMessenger().send(Heartbeat.TOPIC, nodeId, 0, heartbeat);
   }
 }

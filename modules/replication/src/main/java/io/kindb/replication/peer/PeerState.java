@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * mark against its own history. That also rejects delayed heartbeats of earlier boots.
  */
 final class PeerState {
+  /** Multiplies the timeout of a peer that {@linkplain Heartbeat#expectsPauses expects pauses}. */
+  private static final int PAUSE_TIMEOUT_FACTOR = 3;
+
   /** The number of local event loops that have a group with the peer. */
   int referenceCount;
 
@@ -30,6 +33,7 @@ final class PeerState {
   private int silentTicks;
   private boolean isHearing;
   private boolean isHeard;
+  private boolean expectsPauses;
 
   PeerState(StoreMark storedMark) {
     this.storedMark = storedMark;
@@ -76,6 +80,7 @@ final class PeerState {
     if (heartbeat.sequence() > lastSequence) {
       lastSequence = heartbeat.sequence();
       linkHealth.handleHeartbeat(heartbeat);
+      expectsPauses = heartbeat.expectsPauses();
       boot.recordMessage(heartbeat.senderMark().walPosition());
       isAnswerDue |= !isHearing || (isHeard && !heartbeat.isHearing());
       isHearing = true;
@@ -92,7 +97,7 @@ final class PeerState {
    */
   boolean countTick(int timeoutTicks, boolean hasBulkInput) {
     silentTicks = boot != null && (boot.pollReceived() || hasBulkInput) ? 0 : silentTicks + 1;
-    return silentTicks >= timeoutTicks;
+    return silentTicks >= timeoutTicks * (expectsPauses ? PAUSE_TIMEOUT_FACTOR : 1);
   }
 
   void stopHearing() {
