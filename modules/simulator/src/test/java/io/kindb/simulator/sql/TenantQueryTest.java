@@ -112,6 +112,17 @@ class TenantQueryTest {
     assertThat(client.queryValue(query)).isEqualTo("7");
   }
 
+  @Test
+  void existsWithoutIndexOrStatisticsScansItsTableOnce() {
+    String plan =
+        client
+            .executeQuery(
+                "EXPLAIN SELECT count(*) FROM tasks t WHERE EXISTS (SELECT FROM comments c WHERE c.body = t.status)")
+            .toString();
+
+    assertThat(plan).contains("InitPlan").doesNotContain("SubPlan");
+  }
+
   /** Nothing in the schema tells that one of the two references has few values. */
   @Test
   void statisticsCorrectACachedPlanWithoutAnalyze() {

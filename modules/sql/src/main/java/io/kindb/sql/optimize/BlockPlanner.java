@@ -68,9 +68,12 @@ record BlockPlanner(OptimizerContext context, Optimizer optimizer, SemiJoinRewri
   private boolean isPromising(BoundExpression condition, BoundExpression form) {
     Subquery query = semiJoins.getSubquery(form);
     Estimate estimate = context.estimateSubquery(query);
+    Subquery written = semiJoins.getSubquery(condition);
+    // An abandoned set costs less than one scan, and a run without an index scans for each row.
     return query.kind() == Subquery.Kind.SET
         ? estimate.rowCount() <= MAX_SET_SIZE
-        : estimate.isProbeOf(context.estimateSubquery(semiJoins.getSubquery(condition)));
+            || !context.estimateSubquery(written).isProbeOf(estimate)
+        : estimate.isProbeOf(context.estimateSubquery(written));
   }
 
   private List<Subquery> listSets(JoinBlock block) {
