@@ -30,6 +30,11 @@ public record StreamProperties(
     return describeDelete(first).equals(describeDelete(second));
   }
 
+  /** Returns whether updates and deletes carry the whole old row. */
+  public static boolean usesFullIdentity(Table table) {
+    return table.streamProperties().hasFullIdentity() || table.primaryKeyName().isEmpty();
+  }
+
   /** Returns what identifies a row to the consumer. */
   private static List<Object> describeDelete(Table table) {
     boolean hasFullIdentity = table.streamProperties().hasFullIdentity();

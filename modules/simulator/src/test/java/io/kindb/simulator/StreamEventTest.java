@@ -437,6 +437,18 @@ class StreamEventTest extends SlotTestBase {
   }
 
   @Test
+  void fullIdentityHasTheColumnsThatItsBlockDropsLater() {
+    connection.query("ALTER TABLE cards REPLICA IDENTITY FULL, ADD rank int DEFAULT 7");
+    connection.query(
+        """
+        INSERT INTO cards VALUES (4, 2, 8); UPDATE cards SET rank = 9 WHERE id = 4;
+        DELETE FROM cards WHERE id = 3; ALTER TABLE cards DROP rank""");
+
+    assertThat(readEvents())
+        .containsExactly("cards - [4, 2, 8]", "cards [4, 2, 8] [4, 2, 9]", "cards [3, 1, 7] -");
+  }
+
+  @Test
   void droppedTableHasItsLastColumns() {
     connection.query(
         "ALTER TABLE cards ADD body text; UPDATE cards SET body = 'a'; DROP TABLE cards");

@@ -1,6 +1,7 @@
 package io.kindb.control.stream;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
@@ -34,6 +35,9 @@ final class ChangeReplayer {
     CommittedChange.@Nullable Row row;
     byte @Nullable [] value;
     int deleteIndex = -1;
+
+    /** Whether {@code value} equals the stored row only apart from dropped columns. */
+    boolean hasDroppedColumns;
   }
 
   private final LoggedTransaction transaction;
@@ -101,11 +105,12 @@ final class ChangeReplayer {
         KeyState state = getState(oldKey);
         oldValue =
             requireNonNull(
-                state.value != null ? state.value : event.oldValue(),
+                event.oldValue() != null ? event.oldValue() : state.value,
                 "the event of an update or delete has no old row");
         state.value = null;
         state.deleteIndex = event.kind() == RowEvent.Kind.DELETE ? changes.size() : -1;
       }
+      getState(event.key()).hasDroppedColumns = event.hasDroppedColumns();
       var change =
           new Change(
               table,
@@ -143,6 +148,9 @@ final class ChangeReplayer {
     }
     KeyState state = statesByKey.isEmpty() ? null : statesByKey.get(row.key());
     byte[] value = state == null ? row.oldValue() : state.value;
+    if (state != null && state.hasDroppedColumns && value != null) {
+      value = requireNonNullElse(row.newValue(), value);
+    }
     if (!Arrays.equals(value, row.newValue())) {
       var change = Change.createNetEffect(table, row.key(), value, row.newValue(), step);
       changes.add(new ReplayedChange(change, row.hasTombstone(), /* isEvent= */ false));

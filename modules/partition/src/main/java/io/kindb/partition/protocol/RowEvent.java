@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.Table;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param oldKey the previous key, if an update has changed it
  * @param payload the new row, unless that is the one that the transaction stores at {@code key}
  * @param oldValue the stored row, if the transaction has since discarded the table, whose rows it
- *     then does not write
+ *     then does not write. Also the old row of an event with {@link Target#columns}
  * @param discardedTable the last definition of such a table, in its first event
  * @param target null unless the transaction has since renamed or discarded the table, or changed
- *     its publications or added columns
+ *     its publications or columns
  */
 public record RowEvent(
     int step,
@@ -51,21 +52,34 @@ public record RowEvent(
     DELETE
   }
 
+  /** A column, with its name at the time of an event. */
+  public record NamedColumn(int id, String name) {
+    public static NamedColumn of(Column column) {
+      return new NamedColumn(column.id(), column.name());
+    }
+  }
+
   /**
    * The table's name at the time of an event, and the publications that had its operation.
    *
    * @param absentColumnIds the columns that were added later without a default. A subscriber would
    *     take their NULL for a value that the statement has written
+   * @param columns those at the time of the event, if whole rows identify the table's rows and one
+   *     of the columns has since been dropped. Otherwise empty
    */
   public record Target(
       String schemaName,
       String tableName,
       List<Integer> publicationIds,
-      List<Integer> absentColumnIds) {
+      List<Integer> absentColumnIds,
+      List<NamedColumn> columns) {
     private int computeSizeBytes() {
       return FIXED_BYTES
           + (schemaName + tableName).getBytes(StandardCharsets.UTF_8).length
-          + Long.BYTES * (publicationIds.size() + absentColumnIds.size());
+          + Long.BYTES * (publicationIds.size() + absentColumnIds.size())
+          + columns.stream()
+              .mapToInt(column -> Long.BYTES + column.name.getBytes(StandardCharsets.UTF_8).length)
+              .sum();
     }
   }
 
@@ -77,6 +91,11 @@ public record RowEvent(
   /** Returns a lookup key for the uses of {@code key} within one step. */
   public static byte[] qualifyKey(int step, byte[] key) {
     return ByteBuffer.allocate(key.length + Integer.BYTES).put(key).putInt(step).array();
+  }
+
+  /** Returns whether the rows of this event have values that no stored row keeps. */
+  public boolean hasDroppedColumns() {
+    return target != null && !target.columns.isEmpty();
   }
 
   /** Returns an upper bound of the encoded size. */

@@ -2,6 +2,7 @@ package io.kindb.sql.pgoutput;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.StreamProperties;
 import io.kindb.catalog.StreamProperties.TableName;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,8 @@ public final class PgOutputEncoder {
   /** The three lowest transaction ids are special in PostgreSQL. */
   private static final int FIRST_TRANSACTION_ID = 3;
 
-  private record Field(Column column, SqlType type, TypeCodec codec, boolean isIdentity) {}
+  private record Field(
+      String name, Column column, SqlType type, TypeCodec codec, boolean isIdentity) {}
 
   /**
    * A table as the last Relation message has described it. One without a primary key has a full
@@ -107,7 +110,8 @@ public final class PgOutputEncoder {
           tableSchema,
           name.equals(TableName.of(table))
               ? null
-              : new RowEvent.Target(name.schemaName(), name.name(), List.of(), List.of()));
+              : new RowEvent.Target(
+                  name.schemaName(), name.name(), List.of(), List.of(), List.of()));
       oidsByName.put(name, table.getOid());
     }
     beginMessage('T', ++lsn);
@@ -173,24 +177,24 @@ public final class PgOutputEncoder {
     if (relation == null
         || !relation.table.equals(tableSchema)
         || !Objects.equals(relation.target, target)) {
-      boolean hasFullIdentity =
-          table.streamProperties().hasFullIdentity() || table.primaryKeyName().isEmpty();
+      boolean hasFullIdentity = StreamProperties.usesFullIdentity(table);
       relation =
           new Relation(
               tableSchema,
               target,
               hasFullIdentity,
-              table.columns().stream()
-                  .filter(Column::isTransferred)
-                  .filter(
-                      column -> target == null || !target.absentColumnIds().contains(column.id()))
+              streamColumns(table, target)
                   .map(
-                      column ->
-                          new Field(
-                              column,
-                              SqlType.of(column.type()),
-                              style.getCodec(SqlType.of(column.type())),
-                              hasFullIdentity || table.primaryKeyColumnIds().contains(column.id())))
+                      named -> {
+                        Column column = table.columns().get(named.id());
+                        SqlType type = SqlType.of(column.type());
+                        return new Field(
+                            named.name(),
+                            column,
+                            type,
+                            style.getCodec(type),
+                            hasFullIdentity || table.primaryKeyColumnIds().contains(column.id()));
+                      })
                   .toList());
       relationsByStreamId.put(table.streamProperties().id(), relation);
       relation.fields.stream()
@@ -200,6 +204,17 @@ public final class PgOutputEncoder {
       writeRelation(relation);
     }
     return relation;
+  }
+
+  private static Stream<RowEvent.NamedColumn> streamColumns(
+      Table table, RowEvent.@Nullable Target target) {
+    if (target != null && !target.columns().isEmpty()) {
+      return target.columns().stream();
+    }
+    return table.columns().stream()
+        .filter(Column::isTransferred)
+        .filter(column -> target == null || !target.absentColumnIds().contains(column.id()))
+        .map(RowEvent.NamedColumn::of);
   }
 
   private void writeType(SqlType type) {
@@ -221,7 +236,7 @@ public final class PgOutputEncoder {
     writer.writeShort(relation.fields.size());
     for (Field field : relation.fields) {
       writer.writeBoolean(field.isIdentity);
-      writeString(field.column.name());
+      writeString(field.name);
       writer.writeInt(field.type.getOid());
       writer.writeInt(field.column.type().modifier());
     }

@@ -3,6 +3,7 @@ package io.kindb.transaction.execution;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Publication;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.StreamProperties;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.RowEvent;
@@ -19,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * changed those since. A stream sends each write as it was published then.
  */
 final class PublicationHistory {
-  /** A table's name, its number of columns, and the publications that include it. */
+  /** A table's name, its columns, and the publications that include it. */
   record Description(
-      String schemaName, String tableName, int columnCount, List<Publication> publications) {
+      String schemaName, String tableName, List<Column> columns, List<Publication> publications) {
     static Description of(Schema schema, Table table) {
       return new Description(
           table.namespace().schemaName(),
           table.name(),
-          table.columns().size(),
+          table.columns(),
           schema.listPublications().stream()
               .filter(publication -> publication.includesTable(table))
               .toList());
@@ -44,10 +45,22 @@ final class PublicationHistory {
           operation == Publication.Operation.DELETE
               ? List.of()
               : lastTable.columns().stream()
-                  .skip(columnCount)
+                  .skip(columns.size())
                   .filter(column -> column.missingValue() == null)
                   .map(Column::id)
-                  .toList());
+                  .toList(),
+          listIdentityColumns(lastTable));
+    }
+
+    /** A subscriber that still has a dropped column finds no row without its value. */
+    private List<RowEvent.NamedColumn> listIdentityColumns(Table lastTable) {
+      if (!StreamProperties.usesFullIdentity(lastTable)
+          || columns.stream()
+              .filter(Column::isTransferred)
+              .allMatch(column -> lastTable.columns().get(column.id()).isTransferred())) {
+        return List.of();
+      }
+      return columns.stream().filter(Column::isTransferred).map(RowEvent.NamedColumn::of).toList();
     }
   }
 

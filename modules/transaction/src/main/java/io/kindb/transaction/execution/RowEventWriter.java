@@ -106,7 +106,7 @@ final class RowEventWriter {
     int step = 2 * change.step() + 1;
     if (change.getNewRow() == null) {
       if (!change.isInsert()) {
-        addEvent(first, step, RowEvent.Kind.DELETE, first.key(), first.key(), null);
+        addEvent(change, step, first.getOldRow(), first.key(), null, null);
       }
       return;
     }
@@ -114,25 +114,41 @@ final class RowEventWriter {
         requireNonNull(scope.buffer().findChange(last.key())).position() == last.position();
     byte[] payload = isStored && !isDiscarded(last) ? null : last.payload();
     if (change.isInsert()) {
-      addEvent(first, step, RowEvent.Kind.INSERT, last.key(), last.key(), payload);
+      addEvent(change, step, null, last.key(), last.row(), payload);
       return;
     }
     byte[] oldKey = first.key();
+    Row oldRow = first.getOldRow();
     RowWrite.Put temporary = temporaryRowsByPosition.get(first.position());
     if (temporary != null) {
-      oldKey = temporary.row().key();
-      addEvent(first, step - 1, RowEvent.Kind.UPDATE, first.key(), oldKey, temporary.payload());
+      addEvent(change, step - 1, oldRow, oldKey, temporary.row(), temporary.payload());
+      oldRow = temporary.row();
+      oldKey = oldRow.key();
     }
-    addEvent(first, step, RowEvent.Kind.UPDATE, oldKey, last.key(), payload);
+    addEvent(change, step, oldRow, oldKey, last.row(), payload);
   }
 
   private void addEvent(
-      RowChange first,
+      StatementChange change,
       int step,
-      RowEvent.Kind kind,
+      @Nullable Row oldRow,
       byte[] oldKey,
-      byte[] key,
+      @Nullable Row newRow,
       byte @Nullable [] payload) {
+    RowChange first = change.first();
+    RowEvent.Kind kind =
+        newRow == null
+            ? RowEvent.Kind.DELETE
+            : change.isInsert() ? RowEvent.Kind.INSERT : RowEvent.Kind.UPDATE;
+    byte[] key = newRow == null ? oldKey : newRow.key();
+    RowEvent.Target target = findTarget(first, kind);
+    byte[] oldValue = findDiscardedValue(first);
+    // The last definition neither stores a dropped column nor has its default for older rows.
+    if (target != null && !target.columns().isEmpty()) {
+      RowCodec codec = getStatementTable(change).getRowCodec();
+      payload = newRow == null ? null : codec.encodePayloadWithoutLimit(newRow);
+      oldValue = oldRow == null ? null : encodeStoredValue(codec, oldRow);
+    }
     request.addEvent(
         first.key(),
         new RowEvent(
@@ -142,20 +158,22 @@ final class RowEventWriter {
             key,
             Arrays.equals(oldKey, key) ? null : oldKey,
             payload,
-            findDiscardedValue(first),
+            oldValue,
             isDiscarded(first) && describedTableIds.add(first.tableId())
                 ? getTable(first.tableId()).getTable()
                 : null,
-            findTarget(first, kind)));
+            target));
   }
 
   private byte @Nullable [] findDiscardedValue(RowChange change) {
     Row base = change.base();
     return base == null || change.previous() != null || !isDiscarded(change)
         ? null
-        : RowCodec.createStoredValue(
-            base.version(),
-            getTable(change.tableId()).getRowCodec().encodePayloadWithoutLimit(base));
+        : encodeStoredValue(getTable(change.tableId()).getRowCodec(), base);
+  }
+
+  private static byte[] encodeStoredValue(RowCodec codec, Row row) {
+    return RowCodec.createStoredValue(row.version(), codec.encodePayloadWithoutLimit(row));
   }
 
   private RowEvent.@Nullable Target findTarget(RowChange change, RowEvent.Kind kind) {
