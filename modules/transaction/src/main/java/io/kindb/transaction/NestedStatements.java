@@ -1,12 +1,14 @@
 package io.kindb.transaction;
 
 import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,9 @@ public interface NestedStatements {
 
   /** Makes the actions that reach {@code tableIds} part of the transaction, and reports them. */
   void watchActions(Set<Integer> tableIds);
+
+  /** {@code check} gets a foreign-key violation of the attempt's writes, and may throw instead. */
+  void addViolationCheck(Consumer<SqlException> check);
 
   /**
    * Returns a test of whether the writes of {@link #applyWrites} are still part of the transaction.

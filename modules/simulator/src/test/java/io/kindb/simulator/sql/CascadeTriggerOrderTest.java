@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers of cascaded rows that PostgreSQL fires before those rows' own foreign keys. */
 class CascadeTriggerOrderTest extends TwoClientTestBase {
@@ -25,20 +26,19 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("the triggers of cascaded rows follow all actions")
   void afterTriggerWithAnEarlyNameKeepsTheChildren() {
     client.query(
         "ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks ON DELETE CASCADE");
     client.query(
         "CREATE TRIGGER \"Detach\" AFTER DELETE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
 
-    client.query("DELETE FROM tasks WHERE id = 1");
+    assertThat(client.awaitResult("DELETE FROM tasks WHERE id = 1").getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
 
     assertThat(client.query("SELECT count(*) FROM comments")).containsExactly(List.of(1L));
   }
 
   @Test
-  @ExpectedFailure("the violation does not show whether the cascade has deleted its parent")
   void beforeTriggerOfTheDeletedTableGivesNoViolation() {
     client.query("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks");
     client.query(
@@ -46,5 +46,45 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
 
     assertThat(client.awaitResult("DELETE FROM tasks WHERE id = 1").getSqlState())
         .isNotEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"detach BEFORE", "\"Detach\" AFTER"})
+  void triggerThatRemovesReferencesToADescendantIsRefused(String trigger) {
+    createProjects();
+    client.query("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks");
+    client.query(
+        "CREATE TRIGGER %s DELETE ON projects FOR EACH ROW EXECUTE FUNCTION detach()"
+            .formatted(trigger));
+
+    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  void earlyTriggerThatUsesOnlyAParentRuns() {
+    createProjects();
+    client.query(
+        """
+        CREATE FUNCTION count_projects() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE teams SET size = size - 1 WHERE id = OLD.team_id; RETURN OLD; END $$;
+        CREATE TRIGGER "Count" AFTER DELETE ON projects FOR EACH ROW EXECUTE FUNCTION count_projects();
+        ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks""");
+    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+
+    client.query("DELETE FROM comments; DELETE FROM teams");
+
+    assertThat(client.query("SELECT count(*) FROM tasks")).containsExactly(List.of(0L));
+  }
+
+  private void createProjects() {
+    client.query(
+        """
+        CREATE TABLE teams (id int PRIMARY KEY, size int);
+        CREATE TABLE projects (id int PRIMARY KEY, team_id int REFERENCES teams ON DELETE CASCADE);
+        INSERT INTO teams VALUES (1, 1); INSERT INTO projects VALUES (2, 1)""");
+    client.query("ALTER TABLE tasks ADD project_id int REFERENCES projects ON DELETE CASCADE");
+    client.query("UPDATE tasks SET project_id = 2");
   }
 }

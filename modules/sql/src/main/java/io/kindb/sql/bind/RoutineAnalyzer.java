@@ -86,16 +86,22 @@ final class RoutineAnalyzer {
         .forEach(routine -> addRoutine(routine, source.isBelowVolatile));
     Access access =
         text.hasEffects() ? Access.EFFECTS : text.readsTables() ? Access.READS : Access.NONE;
-    Set<Integer> tableIds = access == Access.NONE ? Set.of() : addRelations(source, text);
+    var directTableIds = new HashSet<Integer>();
+    Set<Integer> tableIds =
+        access == Access.NONE ? Set.of() : addRelations(source, text, directTableIds);
     return new RoutineEffects(
         access,
         source.isBelowVolatile ? access : Access.NONE,
         source.hasSetClause || text.usesSessionState() || text.isDynamic(),
-        text.isDynamic() ? null : tableIds);
+        text.isDynamic() ? null : tableIds,
+        directTableIds);
   }
 
-  /** Returns the tables that {@code text} may access itself, or through referential actions. */
-  private Set<Integer> addRelations(Source source, RoutineText text) {
+  /**
+   * Returns the tables that {@code text} may access itself, or through referential actions. Fills
+   * {@code directTableIds}.
+   */
+  private Set<Integer> addRelations(Source source, RoutineText text, Set<Integer> directTableIds) {
     catalog
         .streamObjects(View.class)
         .filter(view -> text.words().contains(view.name()))
@@ -108,18 +114,19 @@ final class RoutineAnalyzer {
     var tableIds = new HashSet<Integer>();
     for (Table table : catalog.tables()) {
       if (text.words().contains(table.name())) {
-        tableIds.add(table.id());
+        directTableIds.add(table.id());
         if (text.hasEffects() && source.isBelowVolatile) {
           TableSchema written = schema.getTable(table.id());
           tableIds.addAll(addWrittenTable(written));
           if (text.words().contains("delete")) {
-            tableIds.addAll(
+            directTableIds.addAll(
                 TableAccess.listAffectedTableIds(
                     new TableAccess.Modification(TableAccess.Kind.DELETE, written, _ -> true)));
           }
         }
       }
     }
+    tableIds.addAll(directTableIds);
     return tableIds;
   }
 

@@ -65,7 +65,7 @@ final class EarlyTriggers {
         : Selection.NONE;
   }
 
-  private static boolean isEarly(Trigger trigger) {
+  static boolean isEarly(Trigger trigger) {
     return !trigger.isDeferrable() && trigger.name().compareTo(FOREIGN_KEY_TRIGGER_PREFIX) < 0;
   }
 
@@ -90,7 +90,7 @@ final class EarlyTriggers {
     return false;
   }
 
-  private static boolean removesReferencedKey(Firing firing) {
+  static boolean removesReferencedKey(Firing firing) {
     @Nullable Object[] oldValues = firing.oldValues();
     @Nullable Object[] newValues = firing.newValues();
     return oldValues != null
@@ -109,7 +109,7 @@ final class EarlyTriggers {
     return tableIds;
   }
 
-  private static Set<Integer> listDescendantTableIds(TableSchema table) {
+  static Set<Integer> listDescendantTableIds(TableSchema table) {
     var tableIds = new HashSet<Integer>();
     var remaining = new ArrayDeque<>(List.of(table));
     while (!remaining.isEmpty()) {

@@ -17,16 +17,18 @@ import org.jspecify.annotations.Nullable;
  *     of their own
  * @param usesSessionState whether it may change a setting, also by a SET clause, or use a sequence
  * @param tableIds the tables that it may read or write, or null for all
+ * @param directTableIds those that its statements name, or that their deletes can change
  */
 public record RoutineEffects(
     Access access,
     Access volatileAccess,
     boolean usesSessionState,
-    @Nullable Set<Integer> tableIds) {
+    @Nullable Set<Integer> tableIds,
+    Set<Integer> directTableIds) {
   public static final RoutineEffects NONE =
-      new RoutineEffects(Access.NONE, Access.NONE, false, Set.of());
+      new RoutineEffects(Access.NONE, Access.NONE, false, Set.of(), Set.of());
   public static final RoutineEffects ANY =
-      new RoutineEffects(Access.EFFECTS, Access.EFFECTS, true, null);
+      new RoutineEffects(Access.EFFECTS, Access.EFFECTS, true, null, Set.of());
 
   public RoutineEffects combine(RoutineEffects other) {
     return new RoutineEffects(
@@ -35,8 +37,14 @@ public record RoutineEffects(
         usesSessionState || other.usesSessionState,
         tableIds == null || other.tableIds == null
             ? null
-            : Stream.concat(tableIds.stream(), other.tableIds.stream())
-                .collect(Collectors.toSet()));
+            : Stream.concat(tableIds.stream(), other.tableIds.stream()).collect(Collectors.toSet()),
+        Stream.concat(directTableIds.stream(), other.directTableIds.stream())
+            .collect(Collectors.toSet()));
+  }
+
+  /** Ignores the tables that a call reaches only in checks or through an update of a key. */
+  public boolean mayUseDirectly(int tableId) {
+    return tableIds == null || directTableIds.contains(tableId);
   }
 
   /** Returns false if a call depends only on its arguments and on its caller's snapshot. */

@@ -84,12 +84,18 @@ final class RowTriggers {
       return null;
     }
     var triggers = new RowTriggers(frame, table, Set.of());
-    triggers.routines.watchActions(
+    Set<Integer> triggeredTableIds =
         ActionTriggers.listTriggeredTableIds(
             frame.getCatalog(),
             table,
             null,
-            frame.getTimeZone().normalized().equals(ZoneOffset.UTC)));
+            frame.getTimeZone().normalized().equals(ZoneOffset.UTC));
+    triggers.routines.watchActions(triggeredTableIds);
+    if (!triggeredTableIds.isEmpty()) {
+      RoutineUse use = requireNonNull(frame.getExecution().getInvocation().routines()).getUse();
+      var check = new LateTriggerCheck(frame.getCatalog(), use);
+      frame.getNestedStatements().addViolationCheck(error -> check.checkViolation(table, error));
+    }
     return triggers.getTriggers(Trigger.Event.DELETE).isEmpty() ? null : triggers;
   }
 

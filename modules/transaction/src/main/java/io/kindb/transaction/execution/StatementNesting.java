@@ -3,13 +3,9 @@ package io.kindb.transaction.execution;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.ActionTriggers;
-import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.catalog.Table;
-import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
@@ -25,7 +21,6 @@ import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.ActionLog;
 import io.kindb.transaction.constraint.EarlyWrites;
-import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -34,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +50,7 @@ final class StatementNesting implements NestedStatements {
 
   private final Set<Integer> watchedTableIds = new HashSet<>();
   private final List<ActionChange> actionChanges = new ArrayList<>();
+  private final List<Consumer<SqlException>> violationChecks = new ArrayList<>(0);
 
   /** Returns to the state before the first change of the buffer. Null until then. */
   private @Nullable Runnable undo;
@@ -150,6 +147,11 @@ final class StatementNesting implements NestedStatements {
   }
 
   @Override
+  public void addViolationCheck(Consumer<SqlException> check) {
+    violationChecks.add(check);
+  }
+
+  @Override
   public Promise<Savepoint> createSavepoint(Set<Integer> tableIds) {
     return bufferEarlyWrites(tableIds)
         .map(
@@ -237,43 +239,12 @@ final class StatementNesting implements NestedStatements {
             failure -> {
               if (failure instanceof StatementFailure own
                   && own.error.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION) {
-                checkCascadedParent(own.error, early.concatenateWrites(lastWrites));
+                violationChecks.forEach(check -> check.accept(own.error));
               }
               return Promise.failed(failure);
             })
         .then(_ -> recordActions(lastWrites, startSize, log).recover(StatementNesting::wrapFailure))
         .andFinally(() -> state.setActionLog(ActionLog.NONE));
-  }
-
-  /**
-   * The BEFORE DELETE trigger of a row that a cascade deletes may remove the reference of {@code
-   * violation}, but has not fired yet. So its refusal takes precedence.
-   */
-  private void checkCascadedParent(SqlException violation, List<RowWrite> ownWrites) {
-    for (int tableId : watchedTableIds) {
-      TableSchema parent = attempt.schema.getTable(tableId);
-      if (parent.getChildEdges().stream().anyMatch(edge -> isViolatedKey(edge, violation))
-          && ownWrites.stream().noneMatch(write -> write.table().getId() == tableId)
-          && ownWrites.stream()
-              .filter(RowWrite.Delete.class::isInstance)
-              .map(RowWrite::table)
-              .distinct()
-              .anyMatch(root -> Edges.listCascadedTableIds(root).contains(tableId))) {
-        Table table = parent.getTable();
-        ActionTriggers.checkDeleteTriggers(
-            attempt.schema.getCatalog(table.namespace().databaseId()), table);
-      }
-    }
-  }
-
-  private static boolean isViolatedKey(Edge edge, SqlException violation) {
-    return edge.getForeignKey()
-            .name()
-            .equals(violation.getFields().get(SqlException.Field.CONSTRAINT))
-        && edge.getChild()
-            .getTable()
-            .name()
-            .equals(violation.getFields().get(SqlException.Field.TABLE));
   }
 
   private Promise<Unit> bufferWrites(
