@@ -40,11 +40,18 @@ final class AdditiveChanges {
   private final StagedCatalog staged;
   private final SchemaChange change;
   private final NavigableMap<Integer, Table> targetTables;
+  private final List<Routine> newRoutines;
 
   AdditiveChanges(StagedCatalog staged, SchemaChange change) {
     this.staged = staged;
     this.change = change;
     targetTables = Elements.mapById(change.target().tables(), Table::id);
+    newRoutines =
+        change
+            .target()
+            .streamObjects(Routine.class)
+            .filter(routine -> routine.id() >= staged.base().nextId())
+            .toList();
   }
 
   /** Returns the existing tables that the statement redefines, by their ids in the view. */
@@ -73,7 +80,22 @@ final class AdditiveChanges {
             .allMatch(sequence -> keepsSequence(sequence, sequences.get(sequence.id())))
         && staged.base().objects().stream()
             .allMatch(object -> keepsObject(object, objects.get(object.id())))
+        && staged.base().streamObjects(Routine.class).noneMatch(this::gainsOverload)
         && TriggerDependencies.areUnchanged(staged.base(), change.target());
+  }
+
+  /** Returns whether a call of {@code routine} may resolve to a function that the block creates. */
+  private boolean gainsOverload(Routine routine) {
+    return newRoutines.stream()
+        .anyMatch(
+            added ->
+                added.name().equals(routine.name())
+                    && countRequiredInputs(added) <= routine.listInputs().size()
+                    && countRequiredInputs(routine) <= added.listInputs().size());
+  }
+
+  private static long countRequiredInputs(Routine routine) {
+    return routine.listInputs().stream().filter(input -> input.defaultExpression() == null).count();
   }
 
   private List<Table> listExistingTables() {

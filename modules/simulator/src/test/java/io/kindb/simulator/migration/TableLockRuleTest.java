@@ -149,7 +149,7 @@ class TableLockRuleTest extends TwoClientTestBase {
       // Without a later column, the next backfill would be a retry, which locks its table.
       client.query("ALTER TABLE tasks ADD unused int; ALTER TABLE tasks DROP unused");
     }
-    client.query(BEGIN + FIRST_BACKFILL);
+    client.query(BEGIN + RETURNING_BACKFILL);
     otherClient.query("INSERT INTO projects VALUES (10)");
     client.query(ending);
     assertWaits(UPDATE);
@@ -182,7 +182,7 @@ class TableLockRuleTest extends TwoClientTestBase {
 
   @Test
   void readOfAChangedTableLocksAnUnchangedBackfill() {
-    client.query(BEGIN + FIRST_BACKFILL);
+    client.query(BEGIN + RETURNING_BACKFILL);
     otherClient.query("INSERT INTO versions VALUES (2)");
     assertThat(client.query("SELECT FROM versions")).hasSize(1);
     assertWaits(UPDATE);
@@ -235,7 +235,9 @@ class TableLockRuleTest extends TwoClientTestBase {
   @Test
   void backfillWhoseDdlIsRolledBackIsNotVerified() {
     client.query(
-        "BEGIN; SAVEPOINT s; ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL + "ROLLBACK TO s");
+        "BEGIN; SAVEPOINT s; ALTER TABLE tasks ADD first int;"
+            + RETURNING_BACKFILL
+            + "ROLLBACK TO s");
     otherClient.query(UPDATE);
     client.query("ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL + "COMMIT");
     assertThat(countRows("tasks WHERE first = points")).isEqualTo(100);
@@ -307,6 +309,7 @@ class TableLockRuleTest extends TwoClientTestBase {
       strings = {
         "CREATE OR REPLACE VIEW \"Rates\" AS SELECT 2 AS rate",
         "CREATE OR REPLACE VIEW base_rates AS SELECT 2 AS rate",
+        "CREATE SCHEMA other; CREATE VIEW other.base_rates AS SELECT 2 AS rate",
         "CREATE FUNCTION get_rate(int) RETURNS int LANGUAGE sql AS 'SELECT 2'"
       })
   void changeOfWhatATriggerUsesIsNotAdditive(String change) {

@@ -524,6 +524,6 @@ public final class Frame extends FrameMemory {
 
   @Override
   public Catalog getCatalog() {
-    return getRowAccess().getSchema().getCatalog(getNameScope().databaseId());
+    return getExecution().getCatalogSchema().getCatalog(getNameScope().databaseId());
   }
 }

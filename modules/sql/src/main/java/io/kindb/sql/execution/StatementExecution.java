@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryAccount;
@@ -34,6 +35,7 @@ public final class StatementExecution {
   private List<Operator> subplans = List.of();
   private final Frame rootFrame;
   private SessionInputs inputs;
+  private @Nullable Schema catalogSchema;
   private @Nullable Boolean readsOwnSequenceValues;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable SpillFile spillFile;
@@ -73,6 +75,16 @@ public final class StatementExecution {
   /** Detaches the remaining evaluations from the session's current times and settings. */
   public void setInputs(SessionInputs inputs) {
     this.inputs = inputs;
+  }
+
+  /** Makes system relations and name lookups read {@code schema} instead of the attempt's. */
+  public void setCatalogSchema(Schema schema) {
+    catalogSchema = schema;
+  }
+
+  Schema getCatalogSchema() {
+    checkRunning();
+    return catalogSchema != null ? catalogSchema : invocation.rows().getSchema();
   }
 
   /** Makes {@code operator} lock no more rows than {@code demand} allows. */

@@ -17,6 +17,7 @@ import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineUse;
+import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.logical.Command;
@@ -123,7 +124,7 @@ public record Plan(
     TableAccess access = update == null ? describeNestedAccess() : describeOwnAccess();
     return update == null || access.modification() == null
         ? access
-        : new TableAccess(access.tables(), update, access.reads());
+        : new TableAccess(access.tables(), update, access.reads(), access.usesSequence());
   }
 
   /**
@@ -139,7 +140,8 @@ public record Plan(
             access.listReachableTableIds().stream().map(requireNonNull(schema)::getTable).toList(),
             new TableAccess.Modification(
                 TableAccess.Kind.COMBINED, change.table(), change.isAssigned()),
-            access.reads());
+            access.reads(),
+            access.usesSequence());
   }
 
   private TableAccess describeOwnAccess() {
@@ -156,7 +158,12 @@ public record Plan(
                 instanceof CombinedWrites writes
             ? CombinedWritesPlanner.describeAccess(writes, tables, requireNonNull(schema))
             : new TableAccess(tables, Modifications.findModification(root));
-    return new TableAccess(access.tables(), access.modification(), describeReads());
+    return new TableAccess(
+        access.tables(),
+        access.modification(),
+        describeReads(),
+        slots.stream()
+            .anyMatch(slot -> slot instanceof SequenceCall || slot instanceof RoutineCall));
   }
 
   private TableAccess.Reads describeReads() {

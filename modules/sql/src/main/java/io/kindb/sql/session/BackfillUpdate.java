@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.ExecutionServices;
@@ -58,6 +60,7 @@ record BackfillUpdate(
             new Invocation(
                 state, rows, backfill, resolved.parameters(), cancellation, null, routines));
     execution.setInputs(inputs);
+    execution.setCatalogSchema(requireNonNull(plan.schema()));
     return Promise.start(
             () -> plan.root().open(execution.getRootFrame(), Operator.NO_LIMIT).forEachRow(_ -> {}))
         .andFinally(execution::close);

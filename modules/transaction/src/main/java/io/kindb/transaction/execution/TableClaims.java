@@ -57,7 +57,7 @@ public final class TableClaims {
 
   /**
    * The other table of a claim that only decides whether the block must repeat its backfill. The
-   * writers that hold it read the old timestamps, and precede the block.
+   * writers that hold it have read rows without the block's changes, and precede the block.
    */
   public static final int REPETITION_ID = 0;
 

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * see the block's rows. Here they wait only if the block {@linkplain TableClaims writes such a
  * table}. A referential action counts as a write.
  *
- * <p>Under REPEATABLE READ only the timestamps count, whenever they were read: in PostgreSQL too,
- * the snapshot lacks the block's rows, but a write of a backfilled row fails.
+ * <p>Under REPEATABLE READ every read counts, also one before the write. No wait adds the block's
+ * rows to the snapshot, so such a transaction precedes the block instead.
  */
 final class WriterReads {
   private final TransactionState state;
@@ -35,7 +35,7 @@ final class WriterReads {
   /** Those of the statements that followed a write, and preceded every unpublished column. */
   private IntSet earlierTableIds = new IntArraySet();
 
-  private final IntSet repeatableTimestampIds = new IntArraySet();
+  private final IntSet repeatableTableIds = new IntArraySet();
 
   /** That of the last check. An idle transaction can miss all versions of a block. */
   private @Nullable Schema checkedSchema;
@@ -45,19 +45,15 @@ final class WriterReads {
   }
 
   void recordReads(StatementAttempt attempt) {
-    if (isRepeatableRead()) {
-      attempt
-          .getReads()
-          .getTimestampTableIds()
-          .forEach(id -> repeatableTimestampIds.add(TableClaims.getTimestampsId(id)));
-      statementTableIds.addAll(repeatableTimestampIds);
-      return;
-    }
     attempt.getReads().getReadTables().forEach(table -> statementTableIds.add(table.getId()));
     attempt
         .getReads()
         .getTimestampTableIds()
         .forEach(id -> statementTableIds.add(TableClaims.getTimestampsId(id)));
+    if (isRepeatableRead()) {
+      repeatableTableIds.addAll(statementTableIds);
+      statementTableIds.addAll(repeatableTableIds);
+    }
   }
 
   /**
@@ -179,8 +175,8 @@ final class WriterReads {
         .then(
             isGranted ->
                 !isGranted
-                        && otherTableId < 0
-                        && (isRepeatableRead() || state.getBuffer().getSize() > 0)
+                        && (isRepeatableRead()
+                            || (otherTableId < 0 && state.getBuffer().getSize() > 0))
                     ? claims.tryClaimTable(
                         table.getTable(), TableClaims.REPETITION_ID, Claimant.CONCURRENT_WRITERS)
                     : Promise.of(isGranted));

@@ -80,6 +80,9 @@ final class TableLockRule {
   /** Null unless the online backfill can be evaluated again. */
   private @Nullable BackfillRepetition repetition;
 
+  /** Whether the online backfill calls {@code nextval}. */
+  private boolean backfillUsesSequence;
+
   private long backfillStartMillis;
 
   TableLockRule(TransactionState state, MigrationJob job) {
@@ -131,9 +134,7 @@ final class TableLockRule {
   Promise<Unit> finishBackfills(StatementSettings settings) {
     checkBackfill();
     Promise<Boolean> staysOnline =
-        phase == Phase.ONLINE && sources.hasSnapshot() && !timestamps.getTableIds().isEmpty()
-            ? tryClaimTable(TableClaims.REPETITION_ID)
-            : Promise.of(true);
+        phase == Phase.ONLINE && sources.hasSnapshot() ? tryClaimRepetition() : Promise.of(true);
     return staysOnline
         .then(isOnline -> isOnline ? Promise.done() : lockAlteredTables(settings))
         .then(_ -> timestamps.indexTimestamps(timestamps.getTableIds(), settings));
@@ -175,7 +176,12 @@ final class TableLockRule {
     boolean readsAnyTable = access.reads() == TableAccess.Reads.ANY_TABLE;
     sources.recordAccess(readsAnyTable ? alteredIds : accessedIds);
     if (isBackfill) {
+      backfillUsesSequence = access.usesSequence();
       return prepareBackfill(body, requireNonNull(access.modification()), accessedIds, settings);
+    }
+    // A later repetition would advance the sequence, and change currval and lastval.
+    if (access.usesSequence() && backfillUsesSequence && canRepeatBackfill(settings)) {
+      return lockAlteredTables(settings).map(_ -> body);
     }
     readLockedTableIds.retainAll(alteredIds);
     boolean accessesAlteredTable =
@@ -245,18 +251,25 @@ final class TableLockRule {
     if (listWrittenTableIds().contains(tableId)) {
       return Promise.of(false);
     }
-    if (update.timestampColumnIds().isEmpty()) {
-      return tryClaimWrittenTables();
-    }
-    if (!ActionTriggers.alwaysReplacesTimestamps(update.table().getTable())) {
+    boolean hasTimestamps = !update.timestampColumnIds().isEmpty();
+    if (hasTimestamps && !ActionTriggers.alwaysReplacesTimestamps(update.table().getTable())) {
       return Promise.of(false);
     }
     boolean isRepeatable = body.planRepetition(state.getTransactionSchema().getCurrent()) != null;
-    return (isRepeatable ? Promise.of(true) : tryClaimTable(TableClaims.REPETITION_ID))
+    return (isRepeatable ? Promise.of(true) : tryClaimRepetition())
         .then(
             isClaimed ->
-                isClaimed ? tryClaimTable(TableClaims.getTimestampsId(tableId)) : Promise.of(false))
+                isClaimed && hasTimestamps
+                    ? tryClaimTable(TableClaims.getTimestampsId(tableId))
+                    : Promise.of(isClaimed))
         .then(isClaimed -> isClaimed ? tryClaimWrittenTables() : Promise.of(false));
+  }
+
+  /** Yields false if a concurrent writer must precede the block. */
+  private Promise<Boolean> tryClaimRepetition() {
+    return state.getGateway().clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS)
+        ? tryClaimTable(TableClaims.REPETITION_ID)
+        : Promise.of(true);
   }
 
   private Promise<Boolean> tryClaimTable(int otherTableId) {
