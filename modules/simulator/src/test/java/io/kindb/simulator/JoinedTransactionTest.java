@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.stream.DecodedTransaction;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.RowEvent;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream waits for the children of a row that it cannot delay, whatever happens meanwhile. */
@@ -57,6 +61,35 @@ class JoinedTransactionTest extends SlotTestBase {
         readDecodedTransactions(1, openSlot(1)).getFirst().changes().get(4);
     assertThat(first.table().getTable().columns().get(1).name()).isEqualTo("cost");
     assertThat(first.decodeNewRow().values()).containsExactly(5L, 50L);
+  }
+
+  /** The cascade begins after the rename has looked for cascades, and its tombstone outlasts it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE projects RENAME TO boards | INSERT INTO boards VALUES (9)
+          ALTER TABLE projects RENAME id TO number | INSERT INTO projects VALUES (9)
+          INSERT INTO projects VALUES (9); ALTER TABLE projects RENAME id TO number; ALTER TABLE projects RENAME TO boards | SELECT 1
+          """)
+  void deleteThatARenameReleasesHasTheNamesOfItsTransaction(String rename, String write) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof MetadataRequest.StartJob
+                    || request instanceof MetadataRequest.StartBatch
+                ? 300
+                : 0);
+    Promise<SqlResult> renaming = cluster.connect(2).execute(rename);
+    simulation.runFor(280);
+    connection.query("BEGIN; DELETE FROM projects; COMMIT");
+    simulation.await(renaming).requireSuccess();
+    connection.query(write);
+
+    List<DecodedTransaction.Change> changes =
+        readDecodedTransactions(1, openSlot(1)).getLast().changes();
+    assertThat(changes).hasSize(3);
+    assertThat(formatNames(changes.get(1))).isEqualTo(formatNames(changes.getLast()));
   }
 
   @ParameterizedTest
@@ -257,6 +290,13 @@ class JoinedTransactionTest extends SlotTestBase {
     beginCascadeAndUpdateKey();
     simulation.schedule(3_000, () -> simulation.setCallDelay(_ -> 0));
     simulation.await(creation).requireSuccess();
+  }
+
+  private static List<String> formatNames(DecodedTransaction.Change change) {
+    Table table = change.table().getTable();
+    RowEvent.Target target = change.target();
+    return List.of(
+        target == null ? table.name() : target.tableName(), table.columns().getFirst().name());
   }
 
   private static List<String> appendChanges(String... changes) {

@@ -239,6 +239,7 @@ final class ChangeDecoder {
         .map(
             ordered -> {
               ordered.removeIf(change -> change.lsn() == 0 && !isPublished.test(change));
+              JoinedTables.renameDelayedDeletes(ordered);
               return new DecodedTransaction(
                   transaction, truncatedTables, ordered, /* isContinued= */ false);
             });

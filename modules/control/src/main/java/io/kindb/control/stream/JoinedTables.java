@@ -10,6 +10,7 @@ import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.partition.protocol.RowEvent;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -56,29 +57,63 @@ final class JoinedTables {
    * 0A000 if no schema of a subscriber fits both.
    */
   boolean addChange(Change change) {
-    TableSchema table = change.table();
-    RowEvent.Target target = change.target();
-    TableName name =
-        target == null
-            ? TableName.of(table.getTable())
-            : new TableName(target.schemaName(), target.tableName());
-    return addDefinition(table, target, name, /* isTruncation= */ false);
+    return addDefinition(
+        change.table(), change.target(), getTableName(change), /* isTruncation= */ false);
   }
 
   Change applyLastNames(Change change) {
     History history =
         Objects.requireNonNull(historiesByOid.get(change.table().getTable().getOid()));
-    return history.isRenamed
-        ? new Change(
-            history.table,
-            change.oldKey(),
-            change.oldValue(),
-            change.key(),
-            change.newValue(),
-            change.step(),
-            history.target,
-            change.lsn())
-        : change;
+    return history.isRenamed ? applyDefinition(change, history.table, history.target) : change;
+  }
+
+  /**
+   * Gives the delayed deletes among the {@code changes} of one transaction the names with which
+   * that writes their table. A rename releases them into the next transaction, with their old
+   * names.
+   */
+  static void renameDelayedDeletes(List<Change> changes) {
+    if (changes.stream().allMatch(change -> change.lsn() == 0)) {
+      return;
+    }
+    var writesByTableId = new HashMap<Integer, Change>();
+    changes.stream()
+        .filter(change -> change.lsn() == 0)
+        .forEach(change -> writesByTableId.putIfAbsent(change.table().getId(), change));
+    changes.replaceAll(
+        change -> {
+          Change write = change.lsn() == 0 ? null : writesByTableId.get(change.table().getId());
+          return write == null
+                  || (getTableName(change).equals(getTableName(write))
+                      && hasSameColumnNames(change.table(), write.table()))
+              ? change
+              : applyDefinition(change, write.table(), write.target());
+        });
+  }
+
+  private static TableName getTableName(Change change) {
+    RowEvent.Target target = change.target();
+    return target == null
+        ? TableName.of(change.table().getTable())
+        : new TableName(target.schemaName(), target.tableName());
+  }
+
+  private static Change applyDefinition(
+      Change change, TableSchema table, RowEvent.@Nullable Target target) {
+    return new Change(
+        table,
+        change.oldKey(),
+        change.oldValue(),
+        change.key(),
+        change.newValue(),
+        change.step(),
+        target,
+        change.lsn());
+  }
+
+  private static boolean hasSameColumnNames(TableSchema earlier, TableSchema later) {
+    return earlier.equals(later)
+        || matchesAllColumns(earlier.getTable(), later.getTable(), JoinedTables::hasSameName);
   }
 
   private boolean addDefinition(
@@ -95,10 +130,7 @@ final class JoinedTables {
       throw createError("two types of a column of \"%s\"".formatted(name.name()));
     }
     history.isReplaced |= hasNewStorage || isTruncation;
-    history.isRenamed |=
-        !name.equals(history.name)
-            || (!table.equals(history.table)
-                && !matchesAllColumns(earlier, later, JoinedTables::hasSameName));
+    history.isRenamed |= !name.equals(history.name) || !hasSameColumnNames(history.table, table);
     if (history.isReplaced && history.isRenamed) {
       throw createError("both a rename and a rewrite or TRUNCATE of \"%s\"".formatted(name.name()));
     }
