@@ -54,4 +54,15 @@ Every table can be `t`, since the reachable nodes know nothing about the later c
 **What would escape the proof.** Only a stronger assumption: that some reachable image is at least as new as every partition. A majority of the voters would have to sync each catalog version before its rollout, and writes would be accepted on the tables that are equal in the log and in that image.
 That is false for a store whose files were copied one after another, which the documented recovery accepts, and for every store of 0.4.0. The operator's `kindb decommission` supplies the missing fact instead: that P's rows may be lost.
 
-**The same limit without the wait.** If no reachable image is ahead of the log, nothing shows a lost change, and the cluster accepts writes. By the argument above, a rewrite that only P has can then hide them when it returns. That is inferred from the code, and untested.
+**The same limit without the wait.** If no reachable image is ahead of the log, nothing shows a lost change, and the cluster accepts writes. By the argument above, a rewrite that only P has can then hide them when it returns.
+
+An independent model tester ran that on four real nodes with one replica. Three lost an `ALTER ... TYPE` with their WAL ends, and the fourth was intact.
+
+| The damaged nodes' images | The fourth node | Result |
+|---|---|---|
+| From before the rewrite | Starts after the writes | 11 updates were acknowledged. The repair kept them if it could convert their value, and otherwise omitted all 11 rows. The table gave 55000 |
+| The newest | Starts after the writes | No write was accepted, and all 40 rows remained |
+| As a kill directly after the statement left them | Starts with the others | No image had the final catalog. A scan got 40001 until a rename, about 45 s after the start, and 26 of 40 rows remained |
+
+The first row takes a majority's loss of synced data, stale images, and clients before step 4 of the recovery. The last takes that loss and a failure of all nodes within a second of the rewrite.
+Its source rows are deleted and the definition of their copies is lost, so only the synced image above can prevent it. `rewriteThatNoImageHasKeepsTheRowsOfAnIntactPartition` shows it, and is expected to fail.

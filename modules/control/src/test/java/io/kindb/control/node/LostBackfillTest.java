@@ -366,6 +366,22 @@ class LostBackfillTest {
   }
 
   @Test
+  @ExpectedFailure("a partition has applied the rewrite, but no node has saved its catalog")
+  void rewriteThatNoImageHasKeepsTheRowsOfAnIntactPartition() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode intactNode = findNonVoter(cluster);
+    List<TestNode> damagedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(intactNode)).toList();
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    cluster.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
+    cluster.nodes.forEach(node -> node.machine.kill());
+
+    truncateLogs(cluster, damagedNodes, copies);
+
+    assertThat(cluster.readRows("h")).hasSize(100);
+  }
+
+  @Test
   void lossOfTheFirstChangeAfterAnUpgradeLeavesOlderTablesComplete() {
     var cluster = new TestCluster(1, 4);
     restartWithMaxVersion(cluster, ClusterVersion.OLDEST);
