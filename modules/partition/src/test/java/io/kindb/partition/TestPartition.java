@@ -266,6 +266,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
+  public boolean isPeerAlive(int nodeId) {
+    return true;
+  }
+
+  @Override
   public Promise<Boolean> confirmLeadership() {
     return Promise.of(leadershipConfirmed);
   }

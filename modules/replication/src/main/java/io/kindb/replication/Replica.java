@@ -58,4 +58,7 @@ public interface Replica {
    * to {@code readerNodeId} soonest, or {@link io.kindb.runtime.Network#NO_NODE}.
    */
   int selectConfirmingFollower(int readerNodeId);
+
+  /** See {@link ReplicaHost#isPeerAlive}. */
+  boolean isPeerAlive(int nodeId);
 }

@@ -389,6 +389,10 @@ public final class Leadership {
     return replica.selectConfirmingFollower(readerNodeId);
   }
 
+  public boolean isPeerAlive(int nodeId) {
+    return replica.isPeerAlive(nodeId);
+  }
+
   public PartitionResponse createNotLeader() {
     return new PartitionResponse.NotLeader(replica.getLeaderNodeId());
   }

@@ -149,6 +149,11 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   @Override
+  public boolean isPeerAlive(int nodeId) {
+    return !services.links.hasFailed(nodeId);
+  }
+
+  @Override
   public int selectConfirmingFollower(int readerNodeId) {
     return servingLeader == null
         ? Network.NO_NODE

@@ -3,6 +3,7 @@ package io.kindb.simulator.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.replication.NodePhase;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
 import java.util.ArrayList;
@@ -44,6 +45,28 @@ class SlowLinkCommitTest extends TwoClientTestBase {
 
     assertThat(countRows("files")).isIn(4L, insert.error() == null ? 4L : 0L);
     assertThat(client.query("TABLE kindb.check")).isEmpty();
+  }
+
+  /** The time for a slow link exceeds the timeout of a read. */
+  @Test
+  void largeCommitOfAPausedGatewayFailsNoReader() {
+    client.query("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    // The successor of a paused leader would recover the transaction at once.
+    cluster.waitUntilLatestVersionIsActive();
+    cluster.getNode(0).setPhase(NodePhase.WARMING_UP);
+    simulation.runFor(5_000);
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope(_, PartitionRequest.Resolve _, _)
+                ? 60_000
+                : 0);
+    client.query("INSERT INTO files SELECT n, repeat('x', 10000) FROM generate_series(1, 800) n");
+    simulation.runFor(200);
+    simulation.setCallDelay(_ -> 0);
+
+    cluster.getMachine(0).pause();
+
+    assertThat(countRows("files")).isEqualTo(800);
   }
 
   private SqlResult insertOverSlowLinks(int rowCount) {

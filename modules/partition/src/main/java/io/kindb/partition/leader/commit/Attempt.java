@@ -50,7 +50,7 @@ final class Attempt {
   /** When a waiting attempt votes no, or a prepared one starts recovery. */
   long deadlineMillis;
 
-  /** That of the request, or 0 if the attempt is inherited. */
+  /** That of the request, or 0 if the attempt is inherited or its gateway has fallen silent. */
   int transferMillis;
 
   Attempt(

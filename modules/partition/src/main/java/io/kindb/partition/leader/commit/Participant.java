@@ -303,6 +303,12 @@ public final class Participant {
       return;
     }
     for (Attempt attempt : List.copyOf(attemptsById.values())) {
+      // A gateway that is still sending prepares counts as alive.
+      if (attempt.phase == Attempt.Phase.PREPARED
+          && !leadership.isPeerAlive(attempt.gatewayNodeId)) {
+        attempt.deadlineMillis -= attempt.transferMillis;
+        attempt.transferMillis = 0;
+      }
       boolean overdue = attempt.deadlineMillis < leadership.getMonotonicMillis();
       boolean orphaned = lostNodeId != Network.NO_NODE && attempt.gatewayNodeId == lostNodeId;
       if (attempt.phase == Attempt.Phase.WAITING && overdue && !attempt.isSlow()) {
