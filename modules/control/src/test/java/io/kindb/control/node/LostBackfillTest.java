@@ -1,6 +1,7 @@
 package io.kindb.control.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
@@ -378,7 +379,7 @@ class LostBackfillTest {
 
     truncateLogs(cluster, damagedNodes, copies);
 
-    assertThat(cluster.readRows("h")).hasSize(100);
+    assertThatCode(() -> assertThat(cluster.readRows("h")).hasSize(100)).doesNotThrowAnyException();
   }
 
   @Test
