@@ -15,6 +15,7 @@ import io.kindb.partition.protocol.RowEvent;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,7 +64,6 @@ class JoinedTransactionTest extends SlotTestBase {
     assertThat(first.decodeNewRow().values()).containsExactly(5L, 50L);
   }
 
-  /** The cascade begins after the rename has looked for cascades, and its tombstone outlasts it. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -74,22 +74,36 @@ class JoinedTransactionTest extends SlotTestBase {
           INSERT INTO projects VALUES (9); ALTER TABLE projects RENAME id TO number; ALTER TABLE projects RENAME TO boards | SELECT 1
           """)
   void deleteThatARenameReleasesHasTheNamesOfItsTransaction(String rename, String write) {
-    simulation.setCallDelay(
-        request ->
-            request instanceof MetadataRequest.StartJob
-                    || request instanceof MetadataRequest.StartBatch
-                ? 300
-                : 0);
-    Promise<SqlResult> renaming = cluster.connect(2).execute(rename);
-    simulation.runFor(280);
-    connection.query("BEGIN; DELETE FROM projects; COMMIT");
-    simulation.await(renaming).requireSuccess();
+    deleteDuringRename(rename);
     connection.query(write);
 
     List<DecodedTransaction.Change> changes =
         readDecodedTransactions(1, openSlot(1)).getLast().changes();
     assertThat(changes).hasSize(3);
     assertThat(formatNames(changes.get(1))).isEqualTo(formatNames(changes.getLast()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"memos, DELETE boards 1", "users, DELETE projects 1"})
+  void releasedDeleteHasItsNewNameOnlyBesideAnotherNewName(String tableName, String expected) {
+    deleteDuringRename("ALTER TABLE projects RENAME TO boards; ALTER TABLE notes RENAME TO memos");
+    connection.query("INSERT INTO %s VALUES (9)".formatted(tableName));
+    assertThat(readTransactions(1, openSlot(1)).getLast())
+        .containsExactly("DELETE tasks 2", expected, "INSERT %s 9".formatted(tableName));
+  }
+
+  @Test
+  @ExpectedFailure("a joined transaction gives a table the names of its own last write")
+  void tablesThatOneBlockRenamesHaveTheirNewNamesInAJoinedTransaction() {
+    connection.query("CREATE TABLE tags (id int PRIMARY KEY)");
+    beginCascadeAndUpdateKey();
+    connection.query("INSERT INTO tags VALUES (5)");
+    connection.query("ALTER TABLE tags RENAME TO labels; ALTER TABLE notes RENAME TO memos");
+    connection.query("INSERT INTO memos VALUES (6)");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .isEqualTo(appendChanges("INSERT labels 5", "INSERT memos 6"));
   }
 
   @ParameterizedTest
@@ -267,6 +281,20 @@ class JoinedTransactionTest extends SlotTestBase {
     for (int id = 1; id <= 40; id++) {
       assertThat(changes).containsSubsequence("DELETE marks " + id, "DELETE labels " + id);
     }
+  }
+
+  /** The cascade begins after the rename has looked for cascades, and its tombstone outlasts it. */
+  private void deleteDuringRename(String rename) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof MetadataRequest.StartJob
+                    || request instanceof MetadataRequest.StartBatch
+                ? 300
+                : 0);
+    Promise<SqlResult> renaming = cluster.connect(2).execute(rename);
+    simulation.runFor(280);
+    connection.query("BEGIN; DELETE FROM projects; COMMIT");
+    simulation.await(renaming).requireSuccess();
   }
 
   private void beginCascadeAndUpdateKey() {

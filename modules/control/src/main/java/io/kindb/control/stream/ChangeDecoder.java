@@ -47,6 +47,7 @@ final class ChangeDecoder {
   /** Those of the start, until there is a schema. */
   private List<DelayedDelete> initialDeletes;
 
+  private @Nullable Schema previousSchema;
   private @Nullable Schema schema;
   private @Nullable PublicationFilter filter;
 
@@ -126,6 +127,7 @@ final class ChangeDecoder {
     return hold.fetchSchema(catalogVersion, cancellationCheck)
         .map(
             fetched -> {
+              previousSchema = schema == null ? fetched : schema;
               schema = fetched;
               if (delayer != null) {
                 delayer.changeSchema(fetched);
@@ -239,7 +241,8 @@ final class ChangeDecoder {
         .map(
             ordered -> {
               ordered.removeIf(change -> change.lsn() == 0 && !isPublished.test(change));
-              JoinedTables.renameDelayedDeletes(ordered);
+              JoinedTables.renameDelayedDeletes(
+                  ordered, requireNonNull(previousSchema), requireNonNull(schema));
               return new DecodedTransaction(
                   transaction, truncatedTables, ordered, /* isContinued= */ false);
             });

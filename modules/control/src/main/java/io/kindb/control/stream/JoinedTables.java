@@ -2,6 +2,7 @@ package io.kindb.control.stream;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.StreamProperties.TableName;
 import io.kindb.catalog.Table;
@@ -58,7 +59,10 @@ final class JoinedTables {
    */
   boolean addChange(Change change) {
     return addDefinition(
-        change.table(), change.target(), getTableName(change), /* isTruncation= */ false);
+        change.table(),
+        change.target(),
+        getTableName(change.table(), change.target()),
+        /* isTruncation= */ false);
   }
 
   Change applyLastNames(Change change) {
@@ -68,11 +72,12 @@ final class JoinedTables {
   }
 
   /**
-   * Gives the delayed deletes among the {@code changes} of one transaction the names with which
-   * that writes their table. A rename releases them into the next transaction, with their old
-   * names.
+   * A rename releases delayed deletes into the next transaction, with their old names. This gives
+   * them the names with which its {@code changes} write their table. Without such a write, they get
+   * those of {@code schema} if another table is written under a name that {@code previousSchema}
+   * lacks, so that the consumer needs the rename anyway.
    */
-  static void renameDelayedDeletes(List<Change> changes) {
+  static void renameDelayedDeletes(List<Change> changes, Schema previousSchema, Schema schema) {
     if (changes.stream().allMatch(change -> change.lsn() == 0)) {
       return;
     }
@@ -80,21 +85,38 @@ final class JoinedTables {
     changes.stream()
         .filter(change -> change.lsn() == 0)
         .forEach(change -> writesByTableId.putIfAbsent(change.table().getId(), change));
+    boolean hasNewName =
+        writesByTableId.values().stream()
+            .anyMatch(
+                write ->
+                    hasOtherNames(write, previousSchema.findTable(write.table().getId()), null));
     changes.replaceAll(
         change -> {
-          Change write = change.lsn() == 0 ? null : writesByTableId.get(change.table().getId());
-          return write == null
-                  || (getTableName(change).equals(getTableName(write))
-                      && hasSameColumnNames(change.table(), write.table()))
-              ? change
-              : applyDefinition(change, write.table(), write.target());
+          if (change.lsn() == 0) {
+            return change;
+          }
+          int tableId = change.table().getId();
+          Change write = writesByTableId.get(tableId);
+          TableSchema table =
+              write != null ? write.table() : hasNewName ? schema.findTable(tableId) : null;
+          RowEvent.Target target = write == null ? null : write.target();
+          return table != null && hasOtherNames(change, table, target)
+              ? applyDefinition(change, table, target)
+              : change;
         });
   }
 
-  private static TableName getTableName(Change change) {
-    RowEvent.Target target = change.target();
+  private static boolean hasOtherNames(
+      Change change, @Nullable TableSchema table, RowEvent.@Nullable Target target) {
+    return table != null
+        && table.getTable().isVisible()
+        && !(getTableName(change.table(), change.target()).equals(getTableName(table, target))
+            && hasSameColumnNames(change.table(), table));
+  }
+
+  private static TableName getTableName(TableSchema table, RowEvent.@Nullable Target target) {
     return target == null
-        ? TableName.of(change.table().getTable())
+        ? TableName.of(table.getTable())
         : new TableName(target.schemaName(), target.tableName());
   }
 
