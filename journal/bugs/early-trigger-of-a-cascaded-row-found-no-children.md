@@ -20,7 +20,7 @@ PostgreSQL's rows would need a cascade that stops at each level for the triggers
 
 ## Cost
 
-The rule is about tables, so it also refuses a row that has no children, and any such trigger with `EXECUTE`. A true violation can give 0A000 if such a trigger uses the referencing table.
+The rule is about tables, so it also refuses a row that has no children. A [later fix](cascade-refused-a-generic-audit-trigger.md) checks only the statements that run. A true violation can give 0A000 if such a trigger uses the referencing table.
 
 ## Test
 

@@ -78,6 +78,63 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
     assertThat(client.query("SELECT count(*) FROM tasks")).containsExactly(List.of(0L));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXECUTE 'INSERT INTO audit VALUES ($1)' USING OLD.id",
+        "INSERT INTO audit SELECT OLD.id AS tasks",
+        "INSERT INTO audit VALUES (OLD.id); DELETE FROM teams WHERE size = 0",
+        "INSERT INTO audit VALUES (OLD.id); IF TG_OP = 'UPDATE' THEN DELETE FROM tasks; END IF"
+      })
+  void earlyTriggerThatRunsNoStatementOnADescendantRuns(String body) {
+    createProjectTrigger(body);
+
+    client.query("DELETE FROM teams");
+
+    assertThat(client.query("SELECT sum(id) FROM audit")).containsExactly(List.of(2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXECUTE 'UPDATE tasks SET project_id = NULL'",
+        "BEGIN PERFORM count_tasks(); EXCEPTION WHEN OTHERS THEN NULL; END",
+        "IF count_tasks() = 0 THEN RAISE 'no tasks'; END IF"
+      })
+  void earlyTriggerThatReachesADescendantIndirectlyIsRefused(String body) {
+    client.query(
+        "CREATE FUNCTION count_tasks() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM tasks'");
+    createProjectTrigger(body);
+
+    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  void earlyCounterOnAParentKeepsTheOrderOfADeletesTriggers() {
+    createProjectTrigger("UPDATE teams SET size = size - 1");
+    client.query(
+        """
+        CREATE FUNCTION record_size() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO audit SELECT size FROM teams; RETURN OLD; END $$;
+        CREATE TRIGGER record_size AFTER DELETE ON projects FOR EACH ROW EXECUTE FUNCTION record_size();
+        INSERT INTO projects VALUES (3, 1); UPDATE teams SET size = 2""");
+
+    client.query("DELETE FROM projects");
+
+    assertThat(client.query("SELECT sum(id) FROM audit")).containsExactly(List.of(1L));
+  }
+
+  private void createProjectTrigger(String body) {
+    createProjects();
+    client.query(
+        """
+        CREATE TABLE audit (id int);
+        CREATE FUNCTION audit_project() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN OLD; END $$;
+        CREATE TRIGGER "Audit" AFTER DELETE ON projects FOR EACH ROW EXECUTE FUNCTION audit_project()"""
+            .formatted(body));
+  }
+
   private void createProjects() {
     client.query(
         """

@@ -42,7 +42,6 @@ final class ActionFirings {
   private final Frame frame;
   private final StatementRoutines routines;
   private final RoutineRunner runner;
-  private final LateTriggerCheck lateTriggers;
 
   /** The rows are compared by the identity of their arrays. */
   private final Map<Row, Correction> correctionsByRow = new LinkedHashMap<>();
@@ -53,7 +52,6 @@ final class ActionFirings {
     this.frame = frame;
     this.routines = routines;
     this.runner = runner;
-    lateTriggers = new LateTriggerCheck(frame.getCatalog(), runner.getUse());
   }
 
   /** Fires the BEFORE triggers of {@code changes}, and queues the others. */
@@ -163,7 +161,6 @@ final class ActionFirings {
   }
 
   private Promise<Firing> fireBefore(Firing firing) {
-    lateTriggers.checkFiring(firing);
     return routines
         .fireBefore(firing)
         .map(result -> result.orElseThrow(() -> createRefusal(firing.table(), "skips a row")));

@@ -7,11 +7,11 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.sql.execution.RoutineRunner.Firing;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,11 @@ final class EarlyTriggers {
 
   /** Reorders the triggers only if both an early and a later one may observe an action. */
   Selection selectTriggers(List<Firing> firings) {
-    if (!mayUseTables(firings, EarlyTriggers::isEarly, EarlyTriggers::listRelatedTableIds)) {
+    if (!mayUseTables(
+        firings,
+        EarlyTriggers::isEarly,
+        EarlyTriggers::listRelatedTableIds,
+        EarlyTriggers::mayReachTable)) {
       return Selection.NONE;
     }
     List<Firing> parentFirings =
@@ -57,10 +61,16 @@ final class EarlyTriggers {
         || !mayUseTables(
             parentFirings,
             trigger -> !isEarly(trigger) && !trigger.isDeferrable(),
-            EarlyTriggers::listDescendantTableIds)) {
+            EarlyTriggers::listDescendantTableIds,
+            EarlyTriggers::mayReachTable)) {
       return Selection.UP_TO_LAST_EARLY;
     }
-    return mayUseTables(firings, EarlyTriggers::isEarly, EarlyTriggers::listDescendantTableIds)
+    // A counter on a parent table can reach the descendants, but must not reorder the triggers.
+    return mayUseTables(
+            firings,
+            EarlyTriggers::isEarly,
+            EarlyTriggers::listDescendantTableIds,
+            RoutineEffects::mayUseDirectly)
         ? Selection.EARLY
         : Selection.NONE;
   }
@@ -73,21 +83,26 @@ final class EarlyTriggers {
   private boolean mayUseTables(
       List<Firing> firings,
       Predicate<Trigger> filter,
-      Function<TableSchema, Set<Integer>> tableSelector) {
+      Function<TableSchema, Set<Integer>> tableSelector,
+      BiPredicate<RoutineEffects, Integer> mayUseTable) {
     var testedIds = new HashSet<Integer>(0);
     for (Firing firing : firings) {
       for (Trigger trigger : firing.triggers()) {
         if (filter.test(trigger) && testedIds.add(trigger.id())) {
-          Set<Integer> selectedIds = tableSelector.apply(firing.table());
-          Set<Integer> usedIds =
-              use.getEffects(Routine.getRoutine(catalog, trigger.routineId())).tableIds();
-          if (!Collections.disjoint(selectedIds, usedIds == null ? selectedIds : usedIds)) {
+          RoutineEffects effects = use.getEffects(Routine.getRoutine(catalog, trigger.routineId()));
+          if (tableSelector.apply(firing.table()).stream()
+              .anyMatch(tableId -> mayUseTable.test(effects, tableId))) {
             return true;
           }
         }
       }
     }
     return false;
+  }
+
+  private static boolean mayReachTable(RoutineEffects effects, int tableId) {
+    Set<Integer> tableIds = effects.tableIds();
+    return tableIds == null || tableIds.contains(tableId);
   }
 
   static boolean removesReferencedKey(Firing firing) {

@@ -8,11 +8,16 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlException.Field;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The triggers of a row that a referential action changes follow that row's own foreign keys. This
@@ -21,24 +26,37 @@ import java.util.Set;
 final class LateTriggerCheck {
   private final Catalog catalog;
   private final RoutineUse use;
-  private final Set<Integer> acceptedTriggerIds = new HashSet<>(0);
 
   LateTriggerCheck(Catalog catalog, RoutineUse use) {
     this.catalog = catalog;
     this.use = use;
   }
 
-  /** Throws if an early AFTER trigger of an action's {@code firing} may use the row's children. */
-  void checkFiring(Firing firing) {
-    for (Trigger trigger : firing.triggers()) {
-      if (!trigger.isBefore()
-          && EarlyTriggers.isEarly(trigger)
-          && EarlyTriggers.removesReferencedKey(firing)
-          && acceptedTriggerIds.add(trigger.id())) {
-        EarlyTriggers.listDescendantTableIds(firing.table())
-            .forEach(tableId -> checkUnused(firing.table(), trigger, tableId));
-      }
+  /**
+   * Fires an AFTER trigger that follows its row's foreign keys, and fails if it is early and has
+   * used a descendant table. The check follows the call, so that no handler catches its error.
+   */
+  static Promise<Unit> fireTrigger(
+      Frame frame, RoutineRunner runner, Firing firing, Trigger trigger) {
+    Supplier<Promise<Unit>> call =
+        () -> runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE);
+    if (!EarlyTriggers.isEarly(trigger) || !EarlyTriggers.removesReferencedKey(firing)) {
+      return call.get();
     }
+    var usedTableIds = new HashSet<Integer>(0);
+    Function<Promise<Unit>, Promise<Unit>> checkOutcome =
+        outcome ->
+            Collections.disjoint(usedTableIds, EarlyTriggers.listDescendantTableIds(firing.table()))
+                ? outcome
+                : Promise.failed(createRefusal(firing.table(), trigger));
+    return runner
+        .runWithTableObserver(usedTableIds::add, call)
+        .handle(
+            _ -> checkOutcome.apply(Promise.done()),
+            failure ->
+                failure instanceof SqlException
+                    ? checkOutcome.apply(Promise.failed(failure))
+                    : Promise.failed(failure));
   }
 
   /**
@@ -66,15 +84,19 @@ final class LateTriggerCheck {
   private void checkUnused(TableSchema table, Trigger trigger, int descendantTableId) {
     if (use.getEffects(Routine.getRoutine(catalog, trigger.routineId()))
         .mayUseDirectly(descendantTableId)) {
-      String name = table.getTable().name();
-      throw SqlException.createUnsupported(
-              "a referential action that fires the trigger \"%s\", which precedes the foreign keys to \"%s\" and may use their rows,"
-                  .formatted(trigger.name(), name))
-          .withField(
-              Field.HINT,
-              "Change the rows of \"%s\" first, or use an AFTER trigger with a lower-case name."
-                  .formatted(name));
+      throw createRefusal(table, trigger);
     }
+  }
+
+  private static SqlException createRefusal(TableSchema table, Trigger trigger) {
+    String name = table.getTable().name();
+    return SqlException.createUnsupported(
+            "a referential action that fires the trigger \"%s\", which precedes the foreign keys to \"%s\" and may use their rows,"
+                .formatted(trigger.name(), name))
+        .withField(
+            Field.HINT,
+            "Change the rows of \"%s\" first, or use an AFTER trigger with a lower-case name."
+                .formatted(name));
   }
 
   /** The result has {@code root} only if a cycle of cascades leads back to it. */

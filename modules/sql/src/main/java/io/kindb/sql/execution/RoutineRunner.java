@@ -10,6 +10,7 @@ import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,12 @@ public interface RoutineRunner {
    * together, at the latest before the result.
    */
   Promise<Unit> runWithInsertBatch(Frame frame, Supplier<Promise<Unit>> firings);
+
+  /**
+   * Runs {@code call}, which fires one AFTER trigger. {@code observer} gets the id of each table
+   * whose stored rows a statement of that trigger may use by name, also in nested calls.
+   */
+  Promise<Unit> runWithTableObserver(IntConsumer observer, Supplier<Promise<Unit>> call);
 
   /** Yields whether the WHEN condition of {@code trigger}, which must have one, holds now. */
   Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger);

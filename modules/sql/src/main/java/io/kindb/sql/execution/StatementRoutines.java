@@ -177,7 +177,7 @@ final class StatementRoutines {
   private Promise<Unit> fireAfter(Firing firing, WriteProjection projection) {
     return Batches.forEachSerially(
             runner.deferTriggers(frame, firing),
-            trigger -> runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE))
+            trigger -> LateTriggerCheck.fireTrigger(frame, runner, firing, trigger))
         .then(
             _ -> {
               projection.recordFiring(firing);

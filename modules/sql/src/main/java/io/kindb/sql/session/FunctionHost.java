@@ -108,6 +108,7 @@ final class FunctionHost extends RoutineHost {
       throw SqlException.createUnsupported(
           "a write that a non-volatile function reaches through EXECUTE");
     }
+    caller.recordTableUse(plan);
     if (member == null || InsertBatch.isIndependent(plan)) {
       return runBoundPlan(statement, variables, bound, request);
     }

@@ -22,9 +22,11 @@ import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.TableAccess;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ final class RoutineCalls implements RoutineRunner {
   /** Not null during {@link #runWithInsertBatch}. */
   private @Nullable InsertBatch insertBatch;
 
+  /** Not null during {@link #runWithTableObserver}, also in the runners of nested plans. */
+  private @Nullable IntConsumer tableObserver;
+
   /** Creates the runner of an outermost plan. */
   RoutineCalls(SessionRoutines session, Cancellation cancellation, Plan plan) {
     this(
@@ -78,6 +83,7 @@ final class RoutineCalls implements RoutineRunner {
     cancellation = caller.cancellation;
     depth = caller.depth + 1;
     allowsWrites = caller.allowsWrites;
+    tableObserver = caller.tableObserver;
     this.use = use;
     allowsConcurrentCalls =
         caller.allowsConcurrentCalls && !frame.getExecution().hasConcurrentRows();
@@ -135,6 +141,21 @@ final class RoutineCalls implements RoutineRunner {
     return Promise.start(firings)
         .handle(_ -> batch.writeRows(), batch::handleFailure)
         .andFinally(() -> insertBatch = null);
+  }
+
+  @Override
+  public Promise<Unit> runWithTableObserver(IntConsumer observer, Supplier<Promise<Unit>> call) {
+    IntConsumer enclosing = tableObserver;
+    tableObserver = enclosing == null ? observer : enclosing.andThen(observer);
+    return Promise.start(call).andFinally(() -> tableObserver = enclosing);
+  }
+
+  /** Reports the tables of a call's statement, unless it only inserts independent values. */
+  void recordTableUse(Plan plan) {
+    IntConsumer observer = tableObserver;
+    if (observer != null && plan.describeAccess().reads() != TableAccess.Reads.NONE) {
+      plan.tables().forEach(table -> observer.accept(table.getId()));
+    }
   }
 
   @Override
