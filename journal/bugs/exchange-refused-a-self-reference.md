@@ -15,3 +15,8 @@ The stream passes one row through a temporary key, which must have a parent. `Te
 ## Test
 
 `StreamEventTest.temporaryRowCanBeItsOwnParent`, and the seed.
+
+## A refusal that stays
+
+`--scenario COMBINED --seed 9100018` exchanged primary keys that reference another column, and no parent was free. That 0A000 is documented, has no effect, and PostgreSQL refuses the statement too.
+`ConstraintWorkload` did not know it. It now accepts exactly that message, for a table with a NOT NULL reference, and still checks that the transaction wrote nothing.

@@ -3,7 +3,9 @@ package io.kindb.simulator.run;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static io.kindb.simulator.run.ConstraintSchema.getTableName;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -267,11 +269,28 @@ final class ConstraintWorkload implements Workload {
             || result.isTransientFailure()
             || errorClasses.contains(state.getCode().substring(0, 2))
             || (state == SqlState.INVALID_COLUMN_REFERENCE && sql.contains("ON CONFLICT ("))
-            || (state == SqlState.PROGRAM_LIMIT_EXCEEDED && statements.hasWideRows()),
+            || (state == SqlState.PROGRAM_LIMIT_EXCEEDED && statements.hasWideRows())
+            || lacksTemporaryKey(result.error()),
         "%s failed with %s: %s",
         sql,
         state,
         result.error());
     return result;
+  }
+
+  /** A stream exchanges NOT NULL references through a free parent, and there may be none. */
+  private boolean lacksTemporaryKey(SqlException error) {
+    String message = String.valueOf(error.getMessage());
+    return error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+        && message.startsWith("exchanging these keys")
+        && cluster.getLatestSchema().getTables().stream()
+            .filter(table -> message.contains('"' + table.getTable().name() + '"'))
+            .anyMatch(ConstraintWorkload::hasNotNullReference);
+  }
+
+  private static boolean hasNotNullReference(TableSchema table) {
+    return table.getParentEdges().stream()
+        .flatMap(edge -> edge.getForeignKey().childColumnIds().stream())
+        .anyMatch(columnId -> table.getTable().columns().get(columnId).notNull());
   }
 }
