@@ -42,7 +42,7 @@ public record IndexExpressions(
   /** The last cluster version that changed the result of text search. */
   public static final int SEARCH_SEMANTICS_VERSION = 6;
 
-  /** Marks a unique index whose rebuild has failed, and which may lack entries. */
+  /** Marks an index whose rebuild has failed, and which may lack entries. */
   public static final int STALE_SEMANTICS_VERSION = -1;
 
   /**

@@ -32,6 +32,9 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
     if (expressions.keys().getFirst().columnId() == IndexExpressions.GENERATED_VALUE) {
       return new BoundGeneration(GeneratedColumns.bindValue(expressions));
     }
+    if (expressions.semanticsVersion() == IndexExpressions.STALE_SEMANTICS_VERSION) {
+      return STALE;
+    }
     if (expressions.isInverted()) {
       return InvertedKeys.compileKey(expressions, bindEntries(expressions));
     }

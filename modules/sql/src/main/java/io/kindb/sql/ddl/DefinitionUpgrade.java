@@ -94,16 +94,11 @@ record DefinitionUpgrade(
                 index.state() == ElementState.PUBLIC
                     && ChangedExpressions.affectsSearchIndex(index.expressions())
                     && DatabaseLock.isReadable(catalog, table))
-        .map(
-            index ->
-                createIndexUpgrade(
-                    table,
-                    index,
-                    index.kind() == Index.Kind.UNIQUE ? createInvalidation(table, index) : null))
+        .map(index -> createIndexUpgrade(table, index, createInvalidation(table, index)))
         .toList();
   }
 
-  /** The old entries of an index with new duplicates would hide rows, and admit more duplicates. */
+  /** After a failed rebuild, the old entries would hide rows, and admit duplicates. */
   private static DefinitionUpgrade createInvalidation(Table table, Index index) {
     Index stale =
         index.withExpressions(

@@ -165,6 +165,22 @@ class DefinitionUpgradeTest {
     assertThatThrownBy(() -> compileKey().computeKeyValues(row)).hasMessage("oid out of range");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "((to_tsvector('simple', label)::text))",
+        "USING gin (to_tsvector('simple', label))"
+      })
+  void otherSearchIndexIsStaleAfterAFailedRebuild(String definition) {
+    createReleasedIndex(definition);
+
+    fixture.editCatalog(getTable(), listSearchUpgrades().getFirst().fallback().edit());
+
+    assertThat(compileKey()).isSameAs(IndexExpressions.KeyFunction.STALE);
+    applyOnlyUpgrade();
+    assertThat(compileKey()).isNotSameAs(IndexExpressions.KeyFunction.STALE);
+  }
+
   private IndexExpressions.KeyFunction compileKey() {
     return BoundIndex.compileKey(getTable().indexes().getFirst().expressions());
   }
