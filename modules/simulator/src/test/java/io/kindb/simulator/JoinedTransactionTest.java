@@ -189,6 +189,26 @@ class JoinedTransactionTest extends SlotTestBase {
   }
 
   @Test
+  void updatedChildPrecedesItsParentWhoseKeyWasReused() {
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
+        ALTER TABLE comments ADD label_id int REFERENCES labels, ADD body text""");
+    connection.query("INSERT INTO labels VALUES (7, 1); UPDATE comments SET label_id = 7");
+    SimulatedConnection locker = cluster.connect(2);
+    locker.query("BEGIN; SELECT * FROM comments FOR UPDATE");
+    connection.query("SET cascade_wait = 0");
+    connection.query("DELETE FROM projects");
+    simulation.runFor(1_000);
+    connection.query("INSERT INTO labels VALUES (7)");
+    locker.query("UPDATE comments SET body = 'x'; COMMIT");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsSubsequence("DELETE comments 3", "DELETE labels 7", "INSERT labels 7");
+  }
+
+  @Test
   void streamAdvancesWhileEachWaitOverlapsTheNext() {
     SlotReader reader = openSlot(1);
     var sentLsns = new ArrayList<Long>();

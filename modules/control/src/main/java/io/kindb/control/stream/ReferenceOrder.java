@@ -64,7 +64,10 @@ final class ReferenceOrder {
   /** The list of the {@link #FORMER_CHILDREN} of the keys that it gives up. */
   private static final int AWAITED_LISTS = 1;
 
-  private static final int CHANGE_WORD_COUNT = 2;
+  /** The last change of its row, up to itself, that has added a reference. */
+  private static final int REFERENCE_ADDER = 2;
+
+  private static final int CHANGE_WORD_COUNT = 3;
 
   /** The keys and references that a change alters. */
   record ChangedKeys(
@@ -228,12 +231,19 @@ final class ReferenceOrder {
       appendValue(
           changeAddresses.getInt(index) + AWAITED_LISTS, words.getInt(address + FORMER_CHILDREN));
     }
-    boolean deletesStoredRow = change.newValue() == null && writerIndex == NONE;
+    int adderIndex =
+        writerIndex == NONE
+            ? NONE
+            : words.getInt(changeAddresses.getInt(writerIndex) + REFERENCE_ADDER);
+    words.set(
+        changeAddresses.getInt(index) + REFERENCE_ADDER,
+        keys.addedReferences.isEmpty() ? adderIndex : index);
+    boolean deletesStoredReferences = change.newValue() == null && adderIndex == NONE;
     for (byte[] key : keys.removedReferences) {
       int address = getKey(key);
       int list = words.getInt(address + FORMER_CHILDREN);
       appendValue(list, index);
-      if (deletesStoredRow && list != address + FIRST_CHILDREN) {
+      if (deletesStoredReferences && list != address + FIRST_CHILDREN) {
         appendValue(address + FIRST_CHILDREN, index);
       }
     }
