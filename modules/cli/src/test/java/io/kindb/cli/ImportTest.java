@@ -382,7 +382,7 @@ class ImportTest {
       String token =
           queryLines(
                   monitor,
-                  "SELECT split_part(statement, '''', 2) FROM kindb.schema_changes WHERE statement LIKE '%readable' ORDER BY job_id DESC")
+                  "SELECT split_part(statement, '''', 2) FROM kindb.schema_changes WHERE statement LIKE '%readable' ORDER BY job_id DESC LIMIT 1")
               .getFirst();
       execute(builder, LockSession.formatTokenSetting(token));
       String processId = queryLines(builder, "SELECT pg_backend_pid()").getFirst();
