@@ -19,4 +19,5 @@ The stream passes one row through a temporary key, which must have a parent. `Te
 ## A refusal that stays
 
 `--scenario COMBINED --seed 9100018` exchanged primary keys that reference another column, and no parent was free. That 0A000 is documented, has no effect, and PostgreSQL refuses the statement too.
-`ConstraintWorkload` did not know it. It now accepts exactly that message, for a table with a NOT NULL reference, and still checks that the transaction wrote nothing.
+`ConstraintWorkload` did not know it. It now accepts exactly that message, for a table whose key has a NOT NULL reference that is not deferred, and still checks that the transaction wrote nothing.
+An independent review found my first condition, any NOT NULL reference, too wide. It still does not check that no parent was free; `StreamEventTest` does.

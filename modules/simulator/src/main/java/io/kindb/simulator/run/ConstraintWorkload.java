@@ -3,6 +3,9 @@ package io.kindb.simulator.run;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static io.kindb.simulator.run.ConstraintSchema.getTableName;
 
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
@@ -285,12 +288,18 @@ final class ConstraintWorkload implements Workload {
         && message.startsWith("exchanging these keys")
         && cluster.getLatestSchema().getTables().stream()
             .filter(table -> message.contains('"' + table.getTable().name() + '"'))
-            .anyMatch(ConstraintWorkload::hasNotNullReference);
+            .anyMatch(ConstraintWorkload::hasKeyThatNeedsAParent);
   }
 
-  private static boolean hasNotNullReference(TableSchema table) {
+  private static boolean hasKeyThatNeedsAParent(TableSchema table) {
+    var keyColumnIds = new ArrayList<>(table.getTable().primaryKeyColumnIds());
+    table.getIndexes().stream()
+        .filter(IndexSchema::isUnique)
+        .forEach(index -> keyColumnIds.addAll(index.getIndex().columnIds()));
     return table.getParentEdges().stream()
-        .flatMap(edge -> edge.getForeignKey().childColumnIds().stream())
-        .anyMatch(columnId -> table.getTable().columns().get(columnId).notNull());
+        .map(Edge::getForeignKey)
+        .filter(key -> key.timing() != ForeignKey.Timing.INITIALLY_DEFERRED)
+        .flatMap(key -> key.childColumnIds().stream())
+        .anyMatch(id -> keyColumnIds.contains(id) && table.getTable().columns().get(id).notNull());
   }
 }
