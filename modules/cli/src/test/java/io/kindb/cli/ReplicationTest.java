@@ -17,6 +17,7 @@ import io.kindb.testing.PostgresServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** Streams changes from real nodes to unmodified consumers. Each test has a database of its own. */
 @Timeout(300)
@@ -356,6 +358,39 @@ class ReplicationTest {
         assertThatThrownBy(() -> readUntil(stream, "after"))
             .hasMessageContaining("permission denied");
       }
+    }
+  }
+
+  /** A subscriber ends the catch-up of a copied table at the LSN of a keepalive. */
+  @Test
+  void firstKeepaliveReportsTheConfirmedLsn() throws Exception {
+    execute(
+        kindb, "CREATE TABLE items (id int PRIMARY KEY); CREATE PUBLICATION items FOR TABLE items");
+    try (Connection consumer =
+        connect(
+            cluster.getAddress(2),
+            "user=kindb&replication=database&preferQueryMode=simple&assumeMinServerVersion=10")) {
+      execute(consumer, "CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL pgoutput".formatted(name));
+      List<String> confirmedLsns =
+          queryLines(
+              kindb,
+              "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '%s'"
+                  .formatted(name));
+      CopyDual stream =
+          consumer
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyDual(
+                  "START_REPLICATION SLOT %s LOGICAL 0/0 (proto_version '1', publication_names 'items')"
+                      .formatted(name));
+
+      ByteBuffer message = ByteBuffer.wrap(stream.readFromCopy());
+
+      assertThat((char) message.get()).isEqualTo('k');
+      assertThat(message.getLong())
+          .isGreaterThanOrEqualTo(LogSequenceNumber.valueOf(confirmedLsns.getFirst()).asLong());
+      stream.endCopy();
+      execute(consumer, "DROP_REPLICATION_SLOT " + name);
     }
   }
 

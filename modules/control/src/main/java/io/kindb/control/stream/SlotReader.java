@@ -72,6 +72,11 @@ public final class SlotReader {
             this::discardPositions);
   }
 
+  /** Returns the LSN below which no commit is sent again. */
+  public long getConfirmedLsn() {
+    return confirmedLsn;
+  }
+
   /**
    * Passes the next transactions, which may be none, to {@code consumer} in turn. Yields an LSN
    * that is above their commits, and below all later transactions.

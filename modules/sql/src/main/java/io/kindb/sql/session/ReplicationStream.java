@@ -30,7 +30,14 @@ final class ReplicationStream {
   private final SlotReader reader;
   private final PgOutputEncoder encoder;
   private final Promise<Unit> end;
+
+  /**
+   * Starts at the confirmed LSN, as in PostgreSQL, although the reader may first decode earlier
+   * transactions. A subscriber records no progress for those of a table that it is still copying,
+   * so only a keepalive tells it up to which LSN that table's own slot must supply them.
+   */
   private long sentLsn;
+
   private long lastReplyMillis;
 
   /** {@code end} fails on cancellation. */
@@ -43,6 +50,7 @@ final class ReplicationStream {
     this.state = state;
     this.reader = reader;
     this.end = end;
+    sentLsn = reader.getConfirmedLsn();
     loop = services.loop();
     lastReplyMillis = loop.getMonotonicMillis();
     encoder =
@@ -109,7 +117,7 @@ final class ReplicationStream {
             })
         .map(
             lsn -> {
-              sentLsn = lsn;
+              sentLsn = Math.max(sentLsn, lsn);
               return Unit.VALUE;
             });
   }
