@@ -2,7 +2,9 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -211,12 +213,23 @@ class CommitVisibilityTest {
     client.query("BEGIN; %s; INSERT INTO versions VALUES (1)".formatted(change));
     simulation.runFor(500);
     boolean[] isSent = {false};
-    cluster.addEffectListener(
-        effect -> isSent[0] |= effect instanceof Effect.Prepare || effect instanceof Effect.Commit);
+    int versionsId = cluster.getLatestSchema().findTable("versions").getId();
+    cluster.addEffectListener(effect -> isSent[0] |= writesTable(effect, versionsId));
     client.execute("COMMIT");
     simulation.runUntil(() -> isSent[0]);
     cluster.crashNode(gatewayIndex);
     assertThat(countRows("versions WHERE id = 1")).isOne();
+  }
+
+  /** The commit of a backfill first stores a claim, in a transaction of its own. */
+  private static boolean writesTable(Effect effect, int tableId) {
+    List<Write> writes =
+        switch (effect) {
+          case Effect.Prepare prepare -> prepare.content().readMutation().writes();
+          case Effect.Commit commit -> commit.mutation().writes();
+          default -> List.of();
+        };
+    return writes.stream().anyMatch(write -> Keys.getRelationId(write.key()) == tableId);
   }
 
   private int findNodeWithoutLeadership() {
