@@ -10,6 +10,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Accepted SQL has PostgreSQL's meaning, or is refused](design/accepted-sql.md)
 - [Advisory locks](design/advisory-locks.md)
 - [An audit under traffic](design/audit-at-scale.md)
+- [Repeating an online backfill under a late lock](design/backfill-repetition.md)
 - [The timestamps of a backfill's trigger](design/backfill-timestamps.md)
 - [Backfill: stale entries, and yielding to clients](design/backfill.md)
 - [DDL beside a long backfill](design/background-jobs.md)
@@ -20,6 +21,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Who may change a backup](design/backup-ownership.md)
 - [Barriers that commits do not wait for](design/barrier-arbiters.md)
 - [The baseline](design/baseline.md)
+- [Batched inserts of AFTER triggers](design/batched-audit-inserts.md)
 - [Batched steps](design/batched-steps.md)
 - [The load generator and its model](design/benchmark-generator.md)
 - [Checking a transaction block at its commit](design/block-history.md)
@@ -40,6 +42,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Partial and expression indexes](design/computed-indexes.md)
 - [Rounds under a row lock](design/contended-transactions.md)
 - [Costs and statistics](design/cost-model.md)
+- [What the fixes since 0.4.0 cost](design/cost-of-the-bug-fixes.md)
 - [What the restart rule, the accounts and the restructuring cost the mix](design/cost-of-the-restructuring.md)
 - [Pending deferred checks run before DDL](design/deferred-checks-before-ddl.md)
 - [Fewer serial rounds in deletes](design/delete-rounds.md)
@@ -85,6 +88,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Long joins and sums in a large cluster](design/long-joins.md)
 - [Long reads yield to short statements](design/long-read-isolation.md)
 - [A tree of memory accounts, and a governor of the real heap](design/memory-accounts.md)
+- [Checks of the memory and disk limits](design/memory-and-disk-checks.md)
 - [One memory budget for each node](design/memory-budget.md)
 - [The memory tier](design/memory-tier.md)
 - [One allowlist decides what a migration locks](design/migration-allowlist.md)
@@ -155,6 +159,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [One list of stored expressions](design/stored-texts.md)
 - [A stream order that keeps foreign keys valid](design/stream-foreign-key-order.md)
 - [Row events instead of a net effect](design/stream-row-events.md)
+- [A stream's wait for a cascade has no limit](design/stream-waits-without-limits.md)
 - [Privileges on single tables](design/table-privileges.md)
 - [Table rewrites](design/table-rewrites.md)
 - [Why the sustained rate is below the saturated one](design/tail-latency.md)
@@ -176,6 +181,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The wire protocol](design/wire-protocol.md)
 - [The cost of a write](design/write-path.md)
 - [Bulk work that stalled every event loop](design/write-stalls.md)
+- [What multiplies the delay of a zone's loss](design/zone-loss-collapse.md)
 - [Why a zone's loss stalled 48 machines](design/zone-loss.md)
 
 ## Bugs
@@ -195,6 +201,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A deadlock of an advisory lock with DDL was not detected](bugs/advisory-deadlock-with-ddl.md)
 - [A query with an advisory lock call always gave 40001](bugs/advisory-lock-query-always-failed.md)
 - [One query took its advisory locks out of order](bugs/advisory-locks-taken-out-of-order.md)
+- [An AFTER trigger followed the foreign keys despite its name](bugs/after-trigger-followed-foreign-keys-despite-its-name.md)
 - [After the alias `case`, the rest of a query string was dropped](bugs/alias-case-dropped-statements.md)
 - [ANALYZE without a table failed while an import followed](bugs/analyze-failed-while-an-import-followed.md)
 - [Samples of inserts read the same ancestors repeatedly](bugs/ancestor-samples-repeated-their-reads.md)
@@ -212,7 +219,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`backup start` cut a longer retention to seven days](bugs/backup-start-reset-retention.md)
 - [`backup stop` after a gap omitted the writes since](bugs/backup-stop-after-gap-lost-writes.md)
 - [`backup stop` succeeded without the latest writes](bugs/backup-stop-timeout-lost-writes.md)
+- [A batch of audit rows reported a later row's violation](bugs/batch-reported-a-later-rows-violation.md)
 - [A copy in batches failed beside an update](bugs/batched-copy-fails-beside-update.md)
+- [A batched INSERT ignored the settings of its trigger function](bugs/batched-insert-ignored-function-settings.md)
 - [Pipelined INSERTs shared one `statement_timestamp()`](bugs/batched-inserts-share-a-statement-time.md)
 - [Steps, rewrites, drops and locks did not count their keys](bugs/batches-did-not-count-long-keys.md)
 - [The parameters of one Bind ended a node](bugs/bind-parameters-exhausted-the-heap.md)
@@ -224,6 +233,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Each cached plan retained a whole catalog version](bugs/cached-plans-retain-catalogs.md)
 - [A node's cached sequence values outlived setval](bugs/cached-values-outlived-setval.md)
 - [JDBC's CallableStatement got a false 42883](bugs/callable-statement-fails.md)
+- [A cascade refused a generic audit trigger](bugs/cascade-refused-a-generic-audit-trigger.md)
 - [A cascade through an incomplete foreign key left orphans](bugs/cascade-through-an-incomplete-key-leaves-orphans.md)
 - [A cascade never caught up with a series of schema changes](bugs/cascade-trails-a-series-of-schema-changes.md)
 - [The trigger of a nested cascade missed the outer statement's rows](bugs/cascade-trigger-missed-earlier-rows.md)
@@ -233,6 +243,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Catalog changes invalidated a slot on an empty disk](bugs/catalog-changes-invalidated-a-slot-on-an-empty-disk.md)
 - [A returning node filled its disk and halted](bugs/catch-up-filled-the-disk.md)
 - [A catch-up left no space for its flush](bugs/catch-up-left-no-space-for-its-flush.md)
+- [Ordinary events sent a long chain to steps](bugs/chain-deletes-fell-back-to-steps.md)
 - [Chained BETWEEN, LIKE and IN predicates were accepted](bugs/chained-predicates-were-accepted.md)
 - [Two kinds of changed index were not rebuilt](bugs/changed-index-forms-missed.md)
 - [`char 'abc'` was truncated to one character](bugs/char-literal-truncated.md)
@@ -242,6 +253,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`kindb.check` ignored `statement_timeout`](bugs/check-ignores-cancellation.md)
 - [Kindb check missed a partly NULL reference under MATCH FULL](bugs/check-missed-a-partly-null-reference.md)
 - [`kindb check` ended a node that had wide parents under a UNIQUE key](bugs/check-retained-wide-parents.md)
+- [The check understated its violations](bugs/check-understated-its-violations.md)
 - [A CHECK was validated in UTC](bugs/check-validated-in-utc.md)
 - [Rows that checks and actions read were not reserved](bugs/checked-rows-not-reserved.md)
 - [A checkpoint with a prepared wide row could not be decoded](bugs/checkpoint-of-a-prepared-wide-row.md)
@@ -262,6 +274,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Sorting by a jsonb column blocked the event loop](bugs/comparisons-blocked-the-event-loop.md)
 - [Concurrent deletes of large workspaces exhausted every heap](bugs/concurrent-deletes-exhausted-every-heap.md)
 - [Large deletes that arrived together were all admitted](bugs/concurrent-large-deletes-were-all-admitted.md)
+- [Concurrent bulk inserts exhausted a leader's heap](bugs/concurrent-prepares-exhausted-a-leader.md)
 - [A small correlated subquery got 54000, depending on timing](bugs/concurrent-subqueries-exceeded-memory.md)
 - [Nested NULLIF, CASE or IN over mixed types blocked an event loop](bugs/copied-operand-blocked-loop.md)
 - [A copied store stopped partitions that were shrinking to two replicas](bugs/copied-store-stopped-a-shrinking-partition.md)
@@ -270,6 +283,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The incomplete line of a COPY was not reserved](bugs/copy-line-not-reserved.md)
 - [One large CopyData message with arrays ended a node](bugs/copy-message-exhausted-the-heap.md)
 - [The dump of a line of 34 MB exhausted the heap of a 512 MB node](bugs/copy-of-long-line-exhausted-heap.md)
+- [A COPY with a writing trigger failed after a wait or unrelated DDL](bugs/copy-with-a-trigger-failed-after-a-wait.md)
 - [Correlated queries of a large system relation were 7 times slower](bugs/correlated-catalog-queries-recomputed-rows.md)
 - [Thousands of correlated subqueries blocked an event loop](bugs/correlated-subqueries-blocked-the-event-loop.md)
 - [Some corruption made a node exit at every start](bugs/corruption-taken-for-later-format.md)
@@ -281,6 +295,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Custom settings exhausted the heap](bugs/custom-settings-exhaust-heap.md)
 - [One cut link kept a node from joining](bugs/cut-link-blocked-admission.md)
 - [Dangling keys exhausted the heap of a dump](bugs/dangling-keys-exhaust-dump-heap.md)
+- [DDL after a delete stayed in a deadlock](bugs/ddl-after-delete-stayed-in-deadlock.md)
 - [DDL closed its transaction's portals](bugs/ddl-closed-open-portals.md)
 - [DDL outside a block ignored lock_timeout](bugs/ddl-ignores-lock-timeout.md)
 - [The DDL statements of a block did not yield](bugs/ddl-of-a-block-blocked-the-event-loop.md)
@@ -298,6 +313,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A deferred UNIQUE check ignored its block's own cascade](bugs/deferred-unique-ignored-the-blocks-cascade.md)
 - [A delayed commit took effect after its advisory lock had passed on](bugs/delayed-commit-followed-the-next-lock-holder.md)
 - [A delayed DELETE outlasted a change of its table](bugs/delayed-delete-outlasted-a-schema-change.md)
+- [A delayed row kept a dangling reference](bugs/delayed-row-kept-a-dangling-reference.md)
 - [A delayed setval followed the next holder of its advisory lock](bugs/delayed-setval-follows-the-next-lock-holder.md)
 - [A delete below a row that its transaction had inserted was not listed](bugs/delete-below-an-inserted-row-had-no-id.md)
 - [A delete during the commit of a migration failed with XX000](bugs/delete-during-commit-internal-error.md)
@@ -349,6 +365,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A dump wrote a CHECK before the relation that it names](bugs/dump-wrote-check-before-its-relation.md)
 - [A duplicate of a backfill task left a stale entry](bugs/duplicate-backfill-left-a-stale-entry.md)
 - [An early heartbeat blamed a node for the congestion of all links](bugs/early-heartbeat-blamed-a-node-for-congestion.md)
+- [An early trigger of a cascaded row found no children](bugs/early-trigger-of-a-cascaded-row-found-no-children.md)
+- [An early AFTER trigger that corrected its own row got 23503](bugs/early-trigger-on-its-own-table-gave-false-violation.md)
+- [The early AFTER triggers of all rows overtook the later ones](bugs/early-triggers-overtook-later-ones.md)
 - [An empty query ended a pipeline without its commit](bugs/empty-query-did-not-commit.md)
 - [The end marker failed on overlayfs](bugs/end-marker-failed-on-overlayfs.md)
 - [The removal of an index entry overtook its insert](bugs/entry-removal-overtook-its-insert.md)
@@ -357,6 +376,8 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Expressions that no result needs raised errors](bugs/error-from-unneeded-expression.md)
 - [An error's schema field was always `public`](bugs/error-schema-always-public.md)
 - [An exchange of unique dates or short strings was refused](bugs/exchange-of-dates-or-short-strings-was-refused.md)
+- [An exchange of keys refused rows that reference themselves](bugs/exchange-refused-a-self-reference.md)
+- [EXISTS without statistics scanned its table for each row](bugs/exists-without-statistics-scanned-for-each-row.md)
 - [A read-only role could explain a write](bugs/explain-needed-no-privilege.md)
 - [Equal volatile expressions were merged, and equal subqueries were not matched](bugs/expression-identity.md)
 - [Some extreme expressions differ from PostgreSQL 15](bugs/extreme-expressions-differ.md)
@@ -364,6 +385,8 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A failed finish lost the source's later writes](bugs/failed-finish-lost-later-writes.md)
 - [A failed restore or an aborted import dropped the target's own definitions](bugs/failed-load-dropped-existing-definitions.md)
 - [Opening a damaged store deleted its table files](bugs/failed-open-deleted-table-files.md)
+- [A failed rebuild left a non-unique search index in use](bugs/failed-rebuild-left-a-search-index-in-use.md)
+- [A failed rebuild left a unique search index in use](bugs/failed-rebuild-left-a-unique-index-in-use.md)
 - [A failed start created an empty storage directory](bugs/failed-start-created-storage.md)
 - [A start without the WAL spoiled the store](bugs/failed-start-spoiled-store.md)
 - [A failed statement left a whole row in its idle transaction](bugs/failed-statement-retained-its-row.md)
@@ -385,6 +408,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Some large floats were printed with other digits than in PostgreSQL](bugs/float-text-at-a-midpoint.md)
 - [Flyway's `clean` failed if the schema had a function](bugs/flyway-clean-fails-with-a-function.md)
 - [A node deleted files in the `tmp/` of a directory that was not its own](bugs/foreign-temporary-files-deleted.md)
+- [A full replica identity lacked a column that its block dropped](bugs/full-identity-lacked-a-column-that-its-block-dropped.md)
 - [A FULL JOIN evaluated a volatile condition twice](bugs/full-join-evaluates-a-volatile-condition-twice.md)
 - [The only output column of a function had the wrong name](bugs/function-column-has-the-wrong-name.md)
 - [A function ignored its lock_timeout](bugs/function-ignored-its-lock-timeout.md)
@@ -409,11 +433,14 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The functions of a held cursor read the session's later state](bugs/held-cursor-function-read-later-settings.md)
 - [A cursor WITH HOLD read the time and settings of each FETCH](bugs/held-cursor-read-later-settings.md)
 - [Held notices halted the node](bugs/held-notices-halted-the-node.md)
+- [A huge commit was applied in one task](bugs/huge-commit-was-applied-in-one-task.md)
+- [A huge delete lost its row locks in a pause](bugs/huge-delete-lost-its-locks-in-a-pause.md)
 - [A serial column that becomes an identity no longer owns its old sequence (open)](bugs/identity-disowns-the-serial-sequence.md)
 - [An idle connection was ended after a failed COPY](bugs/idle-connection-ended-after-a-failed-copy.md)
 - [Idle held cursors made the sorts of other sessions fail (partly open)](bugs/idle-held-cursors-refused-sorts.md)
 - [Idle sessions retained the memory of their unnamed statements](bugs/idle-sessions-retained-unnamed-statements.md)
 - [Idle transactions retained the rows of their last lock request](bugs/idle-transactions-retained-locked-rows.md)
+- [An import's abort failed during an index rebuild](bugs/import-abort-failed-during-an-index-rebuild.md)
 - [An import assumed one replica identity for each table](bugs/import-assumed-one-replica-identity.md)
 - [An import's batch did not count its index entries](bugs/import-batch-omitted-its-index-entries.md)
 - [An import changed the values of generated columns](bugs/import-changed-generated-values.md)
@@ -425,8 +452,11 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An import orphaned rows under a converted key that was NOT VALID](bugs/import-orphaned-rows-under-a-converted-not-valid-key.md)
 - [A large source row ended the importing node](bugs/import-row-larger-than-the-heap.md)
 - [An import changed definitions without listing them](bugs/import-schema-check-was-incomplete.md)
+- [An import stopped at a reused UNIQUE value](bugs/import-stopped-at-a-reused-unique-value.md)
 - [IN ran its subquery again after a lock wait](bugs/in-subquery-ran-again-after-a-wait.md)
 - [The size of a transaction omitted its index entries](bugs/index-entries-not-counted.md)
+- [The index rebuild after an upgrade failed an import that was copying](bugs/index-rebuild-failed-a-copying-import.md)
+- [An index on `updated_at` made a backfill lock its table](bugs/indexed-timestamp-locked-a-backfill.md)
 - [The plan of a multi-row INSERT grew with the table's width](bugs/insert-plan-grows-with-table-width.md)
 - [A rule of the interleaving comparison assumed an ON UPDATE action](bugs/interleaving-rule-assumed-an-update-action.md)
 - [Four kinds of intermediate values could exhaust the heap](bugs/intermediate-values-were-not-reserved.md)
@@ -447,7 +477,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A kill during a start deleted the restart record](bugs/kill-during-start-deleted-the-restart-record.md)
 - [A workspace of 500,000 rows could not be deleted on a real schema](bugs/large-cascade-in-a-transaction-was-refused.md)
 - [A large catalog or schema change ended every node, again at each start](bugs/large-catalog-crash-loop.md)
-- [A large commit over a slow link can fail](bugs/large-commit-over-a-slow-link.md)
+- [A large commit over a slow link failed](bugs/large-commit-over-a-slow-link.md)
 - [A large migration left a gap in a healthy backup](bugs/large-migration-left-backup-gap.md)
 - [A transaction through a large node ended the smaller ones](bugs/large-node-exhausts-small-nodes.md)
 - [A large partition overflowed a new node](bugs/large-partition-overflowed-a-new-node.md)
@@ -463,7 +493,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Later snapshots starved a decommission](bugs/later-snapshots-starved-a-decommission.md)
 - [`COMMIT; BEGIN` kept the old transaction's `now()`](bugs/later-transaction-of-a-query-keeps-the-old-time.md)
 - [A LATERAL join over key lists of wide rows is refused](bugs/lateral-join-over-wide-key-lists-is-refused.md)
+- [A lateral subquery locked rows that nobody read](bugs/lateral-subquery-locked-unread-rows.md)
 - [A lateral subquery had effects for unread rows](bugs/lateral-subquery-ran-ahead.md)
+- [Lazy pins repeated a slow query until it got 40001](bugs/lazy-pins-repeated-a-slow-query.md)
 - [A lineage collision updated inserted rows](bugs/lineage-collision-updated-inserted-rows.md)
 - [`kindb.deletes` decoded a root without a key](bugs/list-of-deletes-decoded-a-root-without-a-key.md)
 - [Listing deletes exhausted the heap](bugs/listing-deletes-exhausted-the-heap.md)
@@ -502,6 +534,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A large migration invalidated every slot](bugs/migration-invalidated-slots.md)
 - [A write that a backfill missed read the rows from before the block](bugs/missed-write-read-the-rows-before-the-block.md)
 - [A write that a backfill missed used a replaced view or an older overload](bugs/missed-write-used-a-replaced-view.md)
+- [Five more writes beside an online backfill had no serial order](bugs/missed-writes-had-no-serial-order.md)
 - [A delete of many rows exhausted the heap of its leader](bugs/multi-row-delete-exhausted-its-leader.md)
 - [The narrowing of a sequence failed a running COPY](bugs/narrowing-failed-a-copy.md)
 - [Calls in subqueries and joins ran for rows that were never read](bugs/nested-calls-ran-for-unread-rows.md)
@@ -532,9 +565,11 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A large default of 0.2.0 failed the dump](bugs/oversized-default-failed-the-dump.md)
 - [A large default with a cast failed catalog queries](bugs/oversized-default-with-a-cast-failed-catalog-queries.md)
 - [Any role could block all DDL, including its own removal](bugs/own-role-change-held-ddl-queue.md)
+- [`PacketCountTest` depended on the phase of the estimator's window](bugs/pacing-began-at-a-random-point-of-a-load.md)
 - [A function's parameter hid the FROM item of its name](bugs/parameter-hides-a-from-item.md)
 - [Parameters were converted by an outdated column type](bugs/parameters-converted-by-an-outdated-type.md)
 - [A lone statement with large parameters always got 40001](bugs/parameters-were-counted-twice.md)
+- [A counter on a parent table reordered a DELETE's triggers](bugs/parent-counter-reordered-delete-triggers.md)
 - [Partial messages of thousands of sessions exhausted the direct memory](bugs/partial-messages-exhaust-direct-memory.md)
 - [`PARTITION BY` typed a repeated parameter before `ORDER BY`](bugs/partition-by-typed-a-parameter-first.md)
 - [A dump could not read its password from a pipe](bugs/password-pipe-read-twice.md)
@@ -542,6 +577,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A live client that paused before reading was reset](bugs/paused-client-is-reset.md)
 - [A dump failed when the reader of its output paused](bugs/paused-output-fails-dump.md)
 - [A peer forgot the new address of a node](bugs/peer-forgot-new-address.md)
+- [A CHECK with the time of day, or with a relation's name, stopped a restore](bugs/periodic-check-stopped-a-restore.md)
 - [One message of a permitted size ended a 512 MB node](bugs/permitted-message-exhausts-heap.md)
 - [`pg_type` lacked `record[]` and `trigger`](bugs/pg-type-lacks-result-types.md)
 - [pgjdbc 42.7.15 could not bind an enum or an interval object](bugs/pgjdbc-type-lookup.md)
@@ -551,6 +587,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Portals and cursors have separate namespaces](bugs/portals-and-cursors-are-separate.md)
 - [Open blocks retained the parameters of their last statement](bugs/portals-retain-parameters.md)
 - [PostgreSQL refused three kinds of dumps](bugs/postgresql-refused-dumped-views.md)
+- [A postponed leadership transfer never happened](bugs/postponed-transfer-never-happened.md)
 - [Two results of `gen_random_uuid()` predicted the next](bugs/predictable-uuids.md)
 - [Prefix `~` took a whole infix expression as its operand](bugs/prefix-operator-precedence.md)
 - [Drivers' statement caches and small cursors exhausted the heap](bugs/prepared-statements-exhaust-heap.md)
@@ -568,10 +605,12 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A recheck matched another row of a subquery](bugs/recheck-matched-another-subquery-row.md)
 - [A recheck skipped rows under an EXISTS that is no semi-join](bugs/recheck-skipped-rows-without-a-semi-join.md)
 - [The recheck of an UPDATE with a join tried only one join row](bugs/recheck-tried-one-join-row.md)
+- [A reconnection during a table's copy lost changes](bugs/reconnect-during-a-table-copy-lost-changes.md)
 - [A background error from which RocksDB had recovered halted the node later](bugs/recovered-background-error-halts-node.md)
 - [A recovery waits for a removed node](bugs/recovery-awaits-a-removed-node.md)
 - [Updates of a foreign-key column starved the writes below that row](bugs/reference-updates-starve-ancestor-checks.md)
 - [A refused decommission removed a node](bugs/refused-decommission-removes-a-node.md)
+- [A refused BEFORE DELETE trigger gave a false violation](bugs/refused-delete-trigger-gave-false-violation.md)
 - [A refused Parse kept the previous unnamed statement](bugs/refused-parse-kept-the-unnamed-statement.md)
 - [A relation that a regclass constant named could be dropped](bugs/regclass-constant-outlives-its-relation.md)
 - [A regclass default did not follow a rename](bugs/regclass-default-missed-a-rename.md)
@@ -583,6 +622,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`regproc` knew no stored function](bugs/regproc-omits-stored-functions.md)
 - [A row that was deleted and inserted again lost a copied column](bugs/reinserted-row-loses-copied-column.md)
 - [A released advisory lock was held again when its node stopped](bugs/released-advisory-lock-was-held-again.md)
+- [A transaction of a stream had both names of a renamed table](bugs/released-delete-kept-its-old-name.md)
+- [A dump of 0.4.0 needed an edit to restore](bugs/released-dump-needed-an-edit.md)
+- [An index of 0.4.0 lost the entries of negative OIDs](bugs/released-index-lost-entries-of-negative-oids.md)
 - [A reload of an updated row deadlocked with a backfill](bugs/reload-deadlocked-with-a-backfill.md)
 - [A block removed a parent that only its buffer had, and committed an orphan](bugs/removal-of-buffered-parent-leaves-orphan.md)
 - [A removed node opened its old replicas under a new id](bugs/removed-node-reused-its-replicas.md)
@@ -590,6 +632,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A repair in two sets of partitions omitted rows](bugs/repair-ran-in-two-sets.md)
 - [A copy after LOCK TABLE read a snapshot from before the lock](bugs/repeatable-read-copy-after-lock-loses-rows.md)
 - [REPEATABLE READ forgot a conflict after 5 s](bugs/repeatable-read-forgets-conflict.md)
+- [A repeated backfill followed its block's later statements](bugs/repeated-backfill-followed-later-statements.md)
 - [A repeated init gave the cluster two ids](bugs/repeated-init-splits-the-cluster-id.md)
 - [A repeated parameter took another type than in PostgreSQL](bugs/repeated-parameter-took-another-type.md)
 - [A repeated ROLLBACK TO reversed nothing, and later writes vanished](bugs/repeated-rollback-to-loses-writes.md)
@@ -602,10 +645,12 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Replacing a foreign key gave a false 23503 under deletes](bugs/replaced-key-reports-false-violation.md)
 - [Changing a serial column to an identity issued ids twice](bugs/replaced-sequence-repeats-ids.md)
 - [A replacement node got no replica while nodes were too few](bugs/replacement-node-got-no-replicas.md)
+- [Resident memory kept growing](bugs/resident-memory-kept-growing.md)
 - [A restart discarded a diverged history](bugs/restart-discarded-a-diverged-history.md)
 - [TRUNCATE ... RESTART IDENTITY removed the grants on its sequences](bugs/restart-identity-dropped-grants.md)
 - [A restart inside a joined transaction lost changes](bugs/restart-inside-a-joined-transaction-lost-changes.md)
 - [A restart left the retained log on the disk](bugs/restart-left-the-retained-wal.md)
+- [Each restart renewed the overdraft of a full disk](bugs/restart-renewed-the-overdraft.md)
 - [A restarted cluster needed 150 s for its backlog](bugs/restarted-cluster-filled-its-caches-slowly.md)
 - [A restore after a clock step omitted writes](bugs/restore-after-clock-step-omitted-writes.md)
 - [A restore changed an outdated default that calls nextval](bugs/restore-changed-a-default-with-nextval.md)
@@ -620,6 +665,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A restore loaded orphans past a NOT VALID foreign key](bugs/restore-skipped-not-valid-constraints.md)
 - [`kindb restore` turned some emoji into `??`](bugs/restore-split-surrogate-pairs.md)
 - [A restore stopped at an index that the upgrade could not rebuild](bugs/restore-stopped-at-outdated-index.md)
+- [A restore through a node of 0.4.0 fired triggers](bugs/restore-through-an-old-node-fired-triggers.md)
 - [A restore omitted writes after a restart, and a backup held a password](bugs/restore-time-after-restart.md)
 - [A dump with only primary keys was restored without the lock](bugs/restore-without-secondary-keys-had-no-lock.md)
 - [A restored sole voter served alone](bugs/restored-sole-voter-served-alone.md)
@@ -649,6 +695,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`public.tasks.id` could mean a WITH item or an alias](bugs/schema-qualified-name-means-an-inner-item.md)
 - [A CHECK with text search or an interval's text stopped a restore](bugs/search-check-stopped-a-restore.md)
 - [A name in `search_path` missed its schema, and statements hit the next one](bugs/search-path-name-not-normalized.md)
+- [A key of type tsquery disagreed with `=`](bugs/search-query-key-disagreed-with-equality.md)
 - [A second referential action overwrote the first one's trigger](bugs/second-action-overwrote-first-trigger.md)
 - [A second foreign key beside a deferred one was ignored](bugs/second-foreign-key-ignored.md)
 - [A node in the C locale accepted wrong secrets](bugs/secret-decoded-in-c-locale.md)
@@ -659,11 +706,13 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Sequence functions read an oid as a name](bugs/sequence-call-read-an-oid-as-a-name.md)
 - [Sequence calls were not made in the order of the rows](bugs/sequence-calls-out-of-row-order.md)
 - [Inserts drew other sequence values than in PostgreSQL](bugs/sequence-values-differed-in-inserts.md)
+- [A CHECK with the user or a setting stopped the restore of a dump of 0.4.0](bugs/session-check-stopped-a-released-dump.md)
 - [Session commands misjudged their transaction block](bugs/session-commands-misjudged-their-block.md)
 - [Prepared statements, settings and row limits differed from PostgreSQL](bugs/session-state-differed-from-postgresql.md)
 - [A function's SET clause applied outside its call](bugs/set-clause-outlasted-its-function.md)
 - [`set_config(name, NULL, false)` kept the previous value](bugs/set-config-null-kept-value.md)
 - [A SET inside a function with a SET clause was hidden until the commit](bugs/set-in-function-was-reverted.md)
+- [SET NULL and undo computed the terms of documents on the event loop](bugs/set-null-and-undo-computed-terms-on-the-loop.md)
 - [SET NULL did not count the defaults of added columns](bugs/set-null-did-not-count-added-defaults.md)
 - [SET NULL in a block was subject to the row limit](bugs/set-null-in-a-block-had-the-row-limit.md)
 - [SET NULL ran one transaction for each row](bugs/set-null-ran-a-transaction-per-row.md)
@@ -680,6 +729,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The size of a transaction omitted its decoded values](bugs/short-fields-not-counted.md)
 - [A revoked role terminated a session](bugs/signal-checked-under-an-unconfirmed-catalog.md)
 - [SIGTERM left advisory locks held](bugs/sigterm-left-advisory-locks-held.md)
+- [A silent gateway's large commit failed other clients' reads](bugs/silent-gateway-kept-a-large-commits-locks.md)
 - [A window, a wide result row and JSON exponents each stopped a node](bugs/single-query-stops-node.md)
 - [Six safeguards had no test that was shown to need them](bugs/six-mutations-without-a-test.md)
 - [The size estimate of a small delete waited for unavailable partitions](bugs/size-estimate-waited-for-an-outage.md)
@@ -696,10 +746,13 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A slow body never confirmed its catalog version](bugs/slow-body-never-confirmed-its-catalog.md)
 - [A slow commit never got its cascade permit](bugs/slow-commit-never-got-its-permit.md)
 - [With slow disks, a connected majority elected no leader](bugs/slow-disks-prevented-elections.md)
+- [Slow lists pinned every partition, and so slowed all others](bugs/slow-lists-pinned-every-partition.md)
+- [A node with slow reads could not pass groups to slightly slow peers](bugs/slow-reads-kept-their-leaderships.md)
 - [Five small differences of casts, definitions and grouping](bugs/small-differences-of-casts-and-definitions.md)
 - [Small differences of functions](bugs/small-differences-of-functions.md)
 - [Three small differences of text search](bugs/small-differences-of-text-search.md)
 - [A small node refused bulk inserts that it had run safely](bugs/small-node-refuses-indexed-inserts.md)
+- [Five small refusals of expressions and portals](bugs/small-refusals-of-expressions-and-portals.md)
 - [The state of thousands of small sessions exhausts the heap](bugs/small-sessions-exhaust-the-heap.md)
 - [Snapshots stalled all writes while one node was slow or one partition unavailable](bugs/snapshot-barriers-stall-writes.md)
 - [Under clock skew, a snapshot contained writes that began after it](bugs/snapshot-contains-later-writes.md)
@@ -721,6 +774,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A stored array beyond the digit limit cannot be printed (open)](bugs/stored-array-beyond-the-digit-limit.md)
 - [A stored chain of over 100 operators gets 54001 (open)](bugs/stored-operator-chain-exceeds-nesting.md)
 - [Two kinds of view that 0.4.0 stored changed their meaning](bugs/stored-view-changed-its-meaning.md)
+- [The simulator's stream checker missed a copy that recovery applied](bugs/stream-checker-missed-a-recovered-copy.md)
 - [A stream omitted a row that its transaction had also deleted](bugs/stream-omitted-an-outbox-row.md)
 - [A stream planned a swap under the constraints at the end of its block](bugs/stream-planned-a-swap-under-later-constraints.md)
 - [A stream sent a new primary key as a delete and an insert](bugs/stream-sent-a-key-update-as-a-delete.md)
@@ -729,12 +783,14 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A stream sent NULL for a column that the block added later](bugs/stream-sent-null-for-a-column-that-was-added-later.md)
 - [A stream skipped the changes of a renamed or dropped publication](bugs/stream-skipped-changes-of-a-missing-publication.md)
 - [A stream sent a swap of UNIQUE values as deletes and inserts](bugs/stream-split-a-swap-of-unique-values.md)
+- [A stream stopped waiting for a cascade, and sent a row before its children](bugs/stream-stopped-waiting-for-a-cascade.md)
 - [A stream sent a TRUNCATE under the table's last name](bugs/stream-truncated-a-renamed-table-under-its-last-name.md)
 - [A streaming query did not see its own set_config](bugs/streaming-query-missed-its-own-setting.md)
 - [Each run of a subquery resolved ties differently](bugs/subquery-resolved-ties-differently.md)
 - [The copies of many subtrees exhausted every heap](bugs/subtree-copies-exhausted-all-heaps.md)
 - [Concurrent queries of a system relation exhausted the heap](bugs/system-relations-exhausted-the-heap.md)
 - [A table's copy ended inside a joined transaction](bugs/table-copy-ended-inside-a-joined-transaction.md)
+- [A table's copy through 0.4.0 ended inside a joined transaction](bugs/table-copy-of-the-previous-release-ended-inside-a-joined-transaction.md)
 - [A table's OID changed with every rewrite and TRUNCATE](bugs/table-oid-changes-with-new-storage.md)
 - [A table swap failed a slow UPDATE that had not waited](bugs/table-swap-failed-a-slow-update.md)
 - [The temporary key of a swap had no parent](bugs/temporary-key-had-no-parent.md)
@@ -746,6 +802,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A migration changed the timestamp of a locked row](bugs/timestamp-of-a-locked-row-changed.md)
 - [A timestamp trigger made a backfill lock its table](bugs/timestamp-trigger-locked-a-backfill.md)
 - [A timestamp trigger ignored its SET clause and its turn](bugs/timestamp-trigger-ran-out-of-order.md)
+- [A leadership transfer lost the rows of a removed range](bugs/transfer-ended-a-young-snapshot.md)
 - [A leadership transfer exceeded the limit on redirects](bugs/transfer-exceeded-the-redirect-limit.md)
 - [A tree delete of wide rows exhausted the heaps](bugs/tree-delete-of-wide-rows-exhausted-heaps.md)
 - [The search of a tree with many child tables exhausted its gateway](bugs/tree-search-exhausted-the-gateway.md)
@@ -767,6 +824,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Concurrent executions of a large prepared statement were refused](bugs/uncached-prepared-statement-refused.md)
 - [Under clock skew, a read by keys saw a write without its predecessor](bugs/uncertain-snapshot-lacks-an-earlier-write.md)
 - [An undo gave a row a parent that it never had](bugs/undo-gave-a-row-another-parent.md)
+- [An undo listed other keys than its dry run](bugs/undo-listed-other-keys-than-its-dry-run.md)
 - [An undo left references NULL that the deleting transaction had assigned](bugs/undo-lost-references-that-the-transaction-had-assigned.md)
 - [An undo lost or misdirected references that the deleting transaction had changed](bugs/undo-lost-references-to-a-parent-whose-key-was-changed.md)
 - [The undo of a migration omitted rows and references without a report](bugs/undo-of-a-migration-omitted-rows.md)
@@ -792,6 +850,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An UPDATE by key skipped a CHECK that depends on the time or a setting](bugs/update-by-key-skips-a-stable-check.md)
 - [ON UPDATE CASCADE moved a row twice when keys were shifted](bugs/update-cascade-applied-twice.md)
 - [UPDATE OF a generated column never fired](bugs/update-of-generated-column-skipped-trigger.md)
+- [An updated child followed its parent in a joined transaction](bugs/updated-child-followed-its-reused-parent.md)
 - [After the upgrade, stored expressions disagreed with their index entries](bugs/upgrade-changed-stored-expressions.md)
 - [After an upgrade from 0.1.0, the metadata leader failed for ever](bugs/upgrade-from-0.1.0-never-activated.md)
 - [ON CONFLICT missed the writes of its triggers](bugs/upsert-missed-writes-of-its-trigger.md)

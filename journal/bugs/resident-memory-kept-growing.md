@@ -26,3 +26,6 @@ The cache still rises while the current files are read, and falls at their compa
 **Cost.** One cache lookup for each block of a deleted file, on a background thread, and page faults for the memory that is used again after a trim. Neither was timed.
 
 **Test.** `BlockCacheTest`. No test covers the trim.
+
+**The soak with the fix.** At 300 requests/s, the three nodes averaged 716, 735 and 752 MiB in minutes 45 to 60, and about 728, 749 and 763 in minutes 105 to 114. That is 0.2 MiB a minute, where it had been 0.3, from a level about 70 MiB lower. **It is not flat.**
+In the largest node, anonymous memory rose by 9 MiB in the second hour, and the block cache by 10. I did not break the other two down.
