@@ -468,6 +468,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A join read and locked one row many times](bugs/join-locked-a-row-many-times.md)
 - [A DELETE that waited in a joined key lookup deleted inserted rows](bugs/joined-lock-deleted-inserted-rows.md)
 - [A node that joined during an adoption exited as removed](bugs/joined-node-exited-during-an-adoption.md)
+- [A catch-up within a joined transaction can be applied twice](bugs/joined-transaction-repeats-a-catch-up.md)
 - [Joins over key lists of wide rows were refused](bugs/joins-over-wide-key-lists-were-refused.md)
 - [A waiting lookup by key did not skip a replacement after several schema changes](bugs/key-lookup-forgets-row-after-schema-changes.md)
 - [FOR KEY SHARE skipped updated rows after deleted ones](bugs/key-share-probe-skipped-rows.md)
@@ -548,6 +549,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A new foreign key failed a slow DELETE at its commit](bugs/new-foreign-key-failed-a-slow-delete.md)
 - [A new leader ignored the narrowing of a sequence](bugs/new-leader-missed-a-narrowing.md)
 - [New limits refused definitions of 0.2.0](bugs/new-limits-refused-stored-definitions.md)
+- [A child with a new reference follows its parent in a joined transaction](bugs/new-reference-reordered-a-joined-child.md)
 - [`nextval` beside a set-returning call leaves no gaps](bugs/nextval-beside-set-returning-call.md)
 - [nextval passed the bound of a concurrent narrowing](bugs/nextval-passed-a-narrowed-bound.md)
 - [A backup took no base after a clock step](bugs/no-base-after-clock-step.md)
@@ -849,6 +851,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An UPDATE by key ignored a condition beside a LIKE](bugs/update-by-key-ignores-a-conjunct.md)
 - [An UPDATE by key skipped a CHECK that depends on the time or a setting](bugs/update-by-key-skips-a-stable-check.md)
 - [ON UPDATE CASCADE moved a row twice when keys were shifted](bugs/update-cascade-applied-twice.md)
+- [ON UPDATE CASCADE fires a BEFORE trigger too late](bugs/update-cascade-fires-a-trigger-too-late.md)
 - [UPDATE OF a generated column never fired](bugs/update-of-generated-column-skipped-trigger.md)
 - [An updated child followed its parent in a joined transaction](bugs/updated-child-followed-its-reused-parent.md)
 - [After the upgrade, stored expressions disagreed with their index entries](bugs/upgrade-changed-stored-expressions.md)

@@ -190,6 +190,20 @@ class JoinedTransactionTest extends SlotTestBase {
 
   @Test
   void updatedChildPrecedesItsParentWhoseKeyWasReused() {
+    assertUpdatedChildPrecedesItsParent("body = 'x'");
+  }
+
+  @Test
+  @ExpectedFailure("the sort records new references for each row, and not for each foreign key")
+  void childWithAnotherNewReferencePrecedesItsParentWhoseKeyWasReused() {
+    connection.query(
+        "CREATE TABLE owners (id int PRIMARY KEY); ALTER TABLE comments ADD owner_id int REFERENCES owners");
+    connection.query("INSERT INTO owners VALUES (1)");
+
+    assertUpdatedChildPrecedesItsParent("owner_id = 1");
+  }
+
+  private void assertUpdatedChildPrecedesItsParent(String assignment) {
     connection.query(
         """
         CREATE TABLE labels (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
@@ -201,7 +215,7 @@ class JoinedTransactionTest extends SlotTestBase {
     connection.query("DELETE FROM projects");
     simulation.runFor(1_000);
     connection.query("INSERT INTO labels VALUES (7)");
-    locker.query("UPDATE comments SET body = 'x'; COMMIT");
+    locker.query("UPDATE comments SET %s; COMMIT".formatted(assignment));
     finishCascade();
 
     assertThat(readChanges(1, openSlot(1)))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,25 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
         .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
 
     assertThat(client.query("SELECT count(*) FROM comments")).containsExactly(List.of(1L));
+  }
+
+  @Test
+  @ExpectedFailure("the triggers of a row that ON UPDATE CASCADE changes follow all actions")
+  void beforeTriggerOfARekeyedRowMovesItsChildrenOrIsRefused() {
+    client.query(
+        """
+        CREATE TABLE teams (id int PRIMARY KEY);
+        CREATE TABLE boards (id int PRIMARY KEY, team_id int UNIQUE REFERENCES teams ON UPDATE CASCADE);
+        CREATE TABLE cards (team_id int REFERENCES boards (team_id) ON UPDATE CASCADE);
+        CREATE FUNCTION move_cards() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE cards SET team_id = 3 WHERE team_id = OLD.team_id; RETURN NEW; END $$;
+        CREATE TRIGGER move_cards BEFORE UPDATE ON boards FOR EACH ROW EXECUTE FUNCTION move_cards()""");
+    client.query(
+        "INSERT INTO teams VALUES (1), (3); INSERT INTO boards VALUES (1, 1), (3, 3); INSERT INTO cards VALUES (1)");
+
+    boolean isRefused = client.awaitResult("UPDATE teams SET id = 5 WHERE id = 1").error() != null;
+
+    assertThat(client.query("TABLE cards")).containsExactly(List.of(isRefused ? 1L : 3L));
   }
 
   @Test
