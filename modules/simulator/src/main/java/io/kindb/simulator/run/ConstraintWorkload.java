@@ -3,6 +3,7 @@ package io.kindb.simulator.run;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static io.kindb.simulator.run.ConstraintSchema.getTableName;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Concurrent SQL on schemas that the linearizability model cannot express: ON UPDATE actions,
@@ -297,9 +299,23 @@ final class ConstraintWorkload implements Workload {
         .filter(IndexSchema::isUnique)
         .forEach(index -> keyColumnIds.addAll(index.getIndex().columnIds()));
     return table.getParentEdges().stream()
-        .map(Edge::getForeignKey)
-        .filter(key -> key.timing() != ForeignKey.Timing.INITIALLY_DEFERRED)
-        .flatMap(key -> key.childColumnIds().stream())
-        .anyMatch(id -> keyColumnIds.contains(id) && table.getTable().columns().get(id).notNull());
+        .flatMap(ConstraintWorkload::streamColumnsThatNeedAParent)
+        .anyMatch(column -> keyColumnIds.contains(column.id()) && column.notNull());
+  }
+
+  /** A row can be its own parent, and no statement exchanges the tenants of rows. */
+  private static Stream<Column> streamColumnsThatNeedAParent(Edge edge) {
+    ForeignKey key = edge.getForeignKey();
+    if (key.timing() == ForeignKey.Timing.INITIALLY_DEFERRED
+        || (key.childTableId() == key.parentTableId()
+            && key.childColumnIds().equals(key.parentColumnIds()))) {
+      return Stream.empty();
+    }
+    List<Column> childColumns = edge.getChild().getTable().columns();
+    List<Column> parentColumns = edge.getParent().getTable().columns();
+    boolean sharesTenant = parentColumns.get(key.parentColumnIds().getFirst()).name().equals("tenant");
+    return key.childColumnIds().stream()
+        .map(childColumns::get)
+        .filter(column -> !(sharesTenant && column.name().equals("tenant")));
   }
 }
