@@ -14,7 +14,7 @@ A `REPEATABLE READ` writer that has read a table which the block writes makes th
 
 **Wrong guesses.** A background index build cannot keep the timestamps of a rolled-back backfill, since a block waits for the build on its table. A helper table or index that the block drops stays readable for the repetition.
 
-**Not covered.** A new relation or function that hides a table, a view or a built-in function, through `search_path` or a better match, is still additive. That is inferred from the code.
+**Not covered.** [A later fix](missed-write-copied-rows-without-the-new-column.md) handles relations that hide others, and `pg_sequences`.
 
 **Tests.** `BackfillOrderTest`. It also runs the blocks of `TableLockRuleTest` and `CopyMigrationTest` without `RETURNING`.
 Three cases of `TableLockRuleTest` gained `RETURNING`, since a repetition would have hidden a false conflict in them.

@@ -97,4 +97,7 @@ public interface RowReads {
 
   /** The same for an undo, which has read rows of {@code tableId} by other means. */
   void recordRestoredTimestamps(int tableId);
+
+  /** Declares that the statement writes from whole rows that lack an unpublished column. */
+  void recordIncompleteCopy();
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tables the tables that it names
  * @param modification null unless it updates or deletes rows
- * @param usesSequence whether it may call a sequence function
+ * @param usesSequence whether it may call a sequence function, or read a sequence's last value
  */
 public record TableAccess(
     List<TableSchema> tables,

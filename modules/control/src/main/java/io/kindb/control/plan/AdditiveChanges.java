@@ -2,6 +2,7 @@ package io.kindb.control.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
@@ -14,6 +15,7 @@ import io.kindb.catalog.EnumType;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.NamespaceEntry;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Publication;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Routine;
@@ -27,6 +29,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +42,12 @@ import org.jspecify.annotations.Nullable;
  * class does not name.
  */
 final class AdditiveChanges {
+  private record RelationName(NamespaceKey namespace, String name) {
+    RelationName removeSchema() {
+      return new RelationName(new NamespaceKey(namespace.databaseId(), ""), name);
+    }
+  }
+
   private final StagedCatalog staged;
   private final SchemaChange change;
   private final NavigableMap<Integer, Table> targetTables;
@@ -81,7 +92,27 @@ final class AdditiveChanges {
         && staged.base().objects().stream()
             .allMatch(object -> keepsObject(object, objects.get(object.id())))
         && staged.base().streamObjects(Routine.class).noneMatch(this::gainsOverload)
+        && !hidesRelation()
         && TriggerDependencies.areUnchanged(staged.base(), change.target());
+  }
+
+  /** Returns whether a new relation may precede an existing one on a session's search path. */
+  private boolean hidesRelation() {
+    Set<RelationName> baseNames = streamRelationNames(staged.base()).collect(Collectors.toSet());
+    Set<RelationName> unqualifiedNames =
+        baseNames.stream().map(RelationName::removeSchema).collect(Collectors.toSet());
+    return streamRelationNames(change.target())
+        .anyMatch(name -> !baseNames.contains(name) && unqualifiedNames.contains(name.removeSchema()));
+  }
+
+  private static Stream<RelationName> streamRelationNames(Catalog catalog) {
+    return Stream.of(
+            catalog.tables().stream()
+                .filter(Table::isVisible)
+                .map(table -> new RelationName(table.namespace(), table.name())),
+            catalog.streamObjects(View.class).map(view -> new RelationName(view.namespace(), view.name())),
+            catalog.sequences().stream().map(sequence -> new RelationName(sequence.namespace(), sequence.name())))
+        .flatMap(Function.identity());
   }
 
   /** Returns whether a call of {@code routine} may resolve to a function that the block creates. */

@@ -158,6 +158,8 @@ class BackfillOrderTest extends TwoClientTestBase {
           SELECT setval('numbers', 1)                     | count(DISTINCT first) = 21
           SELECT setval('successors', currval('numbers')) | nextval('successors') > max(first)
           SELECT nextval('successors')                    | min(lastval()) = 500
+          INSERT INTO versions SELECT last_value FROM pg_sequences WHERE sequencename = 'numbers'     | (TABLE versions) >= max(first)
+          INSERT INTO versions SELECT last_value FROM kindb.sequences WHERE sequence_name = 'numbers' | (TABLE versions) >= max(first)
           DROP SEQUENCE numbers                           | count(DISTINCT first) = 21
           ALTER SEQUENCE numbers RENAME TO renamed        | count(DISTINCT first) = 21
           """)
@@ -217,6 +219,70 @@ class BackfillOrderTest extends TwoClientTestBase {
     client.query(create.formatted(newInputs, 2) + "COMMIT");
 
     assertThat(countRows("tasks WHERE id = 0 AND points = 1 AND first = 10")).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          TABLE front.projects (id int)             | (SELECT count(*) FROM projects) | 100
+          VIEW front.projects AS SELECT 1 id        | (SELECT count(*) FROM projects) | 100
+          SEQUENCE front.successors                 | nextval('successors')           | 5000
+          """)
+  void writeThatUsesAHiddenRelationPrecedesTheBlock(String relation, String points, int first) {
+    client.query("CREATE SCHEMA front");
+    otherClient.query("SET search_path = front, public");
+    client.query(BACKFILL);
+    otherClient.query("INSERT INTO tasks VALUES (0, 0, %s)".formatted(points));
+    client.query("CREATE %s; COMMIT".formatted(relation));
+
+    assertThat(countRows("tasks WHERE id = 0 AND first = " + first)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH old AS (DELETE FROM tasks WHERE id = 1 RETURNING *) INSERT INTO tasks SELECT * FROM old",
+        "WITH old AS (DELETE FROM tasks WHERE id = 1 RETURNING *), new AS (INSERT INTO tasks TABLE old) SELECT 1",
+        "UPDATE tasks SET points = length(tasks::text) WHERE id = 1",
+        "UPDATE tasks SET points = length(to_jsonb(tasks.*)::text) WHERE id = 1",
+        "BEGIN; " + UPDATE + "; INSERT INTO versions SELECT length(t::text) FROM tasks t WHERE id = 1; COMMIT",
+        "DO 'DECLARE r record; BEGIN DELETE FROM tasks WHERE id = 1 RETURNING * INTO r; INSERT INTO tasks SELECT r.*; END'"
+      })
+  void writeThatCopiesRowsWithoutTheNewColumnPrecedesTheBlock(String write) {
+    assertWritePrecedesTheBlock(BACKFILL, write, "SELECT 1");
+  }
+
+  @Test
+  void insertWhoseTriggerCopiesItsRowPrecedesTheBlock() {
+    client.query(
+        """
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO versions VALUES (length(NEW::text)); RETURN NEW; END';
+        CREATE TRIGGER audit AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit()""");
+    client.query(BACKFILL);
+    otherClient.query("INSERT INTO tasks VALUES (0, 0, 7), (21, 0, 7)");
+    client.query("COMMIT");
+
+    assertThat(countRows("tasks WHERE points = 7 AND project_id = 0 AND first = 70")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        INSERT + " RETURNING *",
+        "WITH new AS (" + INSERT + " RETURNING *) SELECT * FROM new",
+        "BEGIN; " + INSERT + "; SELECT * FROM tasks WHERE id = 1 FOR UPDATE; COMMIT",
+        "INSERT INTO tasks SELECT * FROM unnest('{0}'::int[], '{0}'::int[], '{7}'::int[])"
+      })
+  void writeWhoseStarStoresNoRowOfTheTableFollowsTheBlock(String write) {
+    client.query(BACKFILL);
+    otherClient.query(write);
+    client.query("COMMIT");
+
+    assertThat(countRows("tasks WHERE id = 0 AND first IS NULL")).isOne();
   }
 
   private void assertWritePrecedesTheBlock(String beginning, String write, String ending) {

@@ -53,6 +53,9 @@ public final class BindContext {
 
   private static final int MAX_REBINDING_COUNT = 5000;
 
+  private static final Set<QualifiedName> SEQUENCE_VALUE_VIEWS =
+      Set.of(new QualifiedName("pg_catalog", "pg_sequences"), new QualifiedName("kindb", "sequences"));
+
   private final FunctionRegistry functions;
   private final SystemRelations systemRelations;
   private final ParameterTypes parameterTypes;
@@ -75,7 +78,9 @@ public final class BindContext {
       unlockedColumnsByValue = new IdentityHashMap<>();
   private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
   private final Set<Integer> timestampTableIds = new HashSet<>(0);
+  private final WholeRowUses wholeRows = new WholeRowUses(this::getSchema);
   private boolean readsUnlockedRows;
+  private boolean readsSequenceValues;
   private int effectCount;
   private boolean changesSettings;
 
@@ -227,7 +232,21 @@ public final class BindContext {
   @Nullable VirtualTable findSystemTable(QualifiedName name) {
     VirtualTable table = systemRelations.findTable(name);
     usesTables |= table != null && table.isStreamed();
+    readsSequenceValues |= table != null && SEQUENCE_VALUE_VIEWS.contains(table.getName());
     return table;
+  }
+
+  public boolean readsSequenceValues() {
+    return readsSequenceValues;
+  }
+
+  WholeRowUses getWholeRows() {
+    return wholeRows;
+  }
+
+  /** See {@link WholeRowUses}. */
+  public boolean copiesIncompleteRows() {
+    return wholeRows.copiesIncompleteRows();
   }
 
   /** What a view reads needs no privilege of the user's. */

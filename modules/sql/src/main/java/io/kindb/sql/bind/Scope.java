@@ -184,7 +184,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   OutputColumn resolveColumn(Expression.ColumnReference reference) {
     OutputColumn column = resolveColumnOrRow(reference);
     environment.context().updateResolvedNames(names -> names.recordReference(reference, this));
-    return column;
+    return getWholeRows().recordValue(column);
   }
 
   private OutputColumn resolveColumnOrRow(Expression.ColumnReference reference) {
@@ -260,14 +260,14 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   OutputColumn resolveRow(Expression.Star star, QualifiedName table) {
     BoundExpression variable = findRowVariable(table);
     if (variable != null) {
-      return OutputColumn.of(table.name(), variable);
+      return getWholeRows().recordValue(OutputColumn.of(table.name(), variable));
     }
     OutputColumn row = findRow(table);
     if (row == null) {
       throw createMissingRelationError(table);
     }
     environment.context().updateResolvedNames(names -> names.recordRow(star, table, this));
-    return row;
+    return getWholeRows().recordValue(row);
   }
 
   /** Returns the whole row of the item {@code name}, here or in an enclosing query. */
@@ -297,7 +297,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     }
     BoundExpression variable = findRowVariable(star.table());
     if (variable != null) {
-      return VariableBinder.listFields(variable);
+      return getWholeRows().recordStar(VariableBinder.listFields(variable));
     }
     Relation relation = findRelation(star.table());
     if (relation != null) {
@@ -311,7 +311,11 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
 
   private List<OutputColumn> recordUses(List<OutputColumn> usedColumns) {
     usedColumns.forEach(environment.context()::recordColumnUse);
-    return usedColumns;
+    return getWholeRows().recordStar(usedColumns);
+  }
+
+  private WholeRowUses getWholeRows() {
+    return environment.context().getWholeRows();
   }
 
   static @Nullable OutputColumn findUniqueColumn(List<OutputColumn> candidates, String name) {

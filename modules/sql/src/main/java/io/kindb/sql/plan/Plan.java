@@ -23,6 +23,7 @@ import io.kindb.sql.execution.Values;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.statistics.StatisticsView;
 import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.RowReads;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.UnlockedReads;
 import java.util.List;
@@ -45,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * @param changesSettings whether the statement calls {@code set_config}
  * @param tables the stored tables that are no system relations
  * @param timestampTableIds those of which it names a column that a timestamp trigger assigns
+ * @param copiesIncompleteRows whether it writes from whole rows that lack an unpublished column
+ * @param readsSequenceValues whether it names a system relation with the last values of sequences
  * @param routines null if the statement calls no stored function and fires no trigger
  * @param statistics null if other statistics would give the same plan
  */
@@ -66,6 +69,8 @@ public record Plan(
     int lockingClauseCount,
     UnlockedReads unlockedReads,
     Set<Integer> timestampTableIds,
+    boolean copiesIncompleteRows,
+    boolean readsSequenceValues,
     @Nullable StatisticsView statistics,
     @Nullable RoutineUse routines) {
   /**
@@ -109,6 +114,14 @@ public record Plan(
   /** See {@link RoutineUse#needsBlock}. */
   public boolean needsBlock() {
     return routines != null && routines.needsBlock();
+  }
+
+  /** Declares the columns that another session's open block may change or add. */
+  public void recordColumnReads(RowReads reads) {
+    reads.recordTimestampReads(timestampTableIds);
+    if (copiesIncompleteRows) {
+      reads.recordIncompleteCopy();
+    }
   }
 
   public TableAccess describeAccess() {
@@ -162,7 +175,7 @@ public record Plan(
         access.tables(),
         access.modification(),
         describeReads(),
-        slots.stream()
+        readsSequenceValues || slots.stream()
             .anyMatch(slot -> slot instanceof SequenceCall || slot instanceof RoutineCall));
   }
 

@@ -197,6 +197,8 @@ final class PlanBuilder {
         context.getLockingClauseCount(),
         context.getUnlockedReads(),
         context.listTimestampTableIds(),
+        context.copiesIncompleteRows(),
+        context.readsSequenceValues(),
         needsStatistics ? statistics : null,
         command == Command.EXPLAIN_WRITE_PLAN
             ? null

@@ -127,6 +127,7 @@ final class FunctionHost extends RoutineHost {
       InsertTemplate template, EmbeddedStatement.BoundPlan bound) {
     session.state.checkAccess(bound.plan());
     session.state.checkWritable(bound.plan().command().getOperationName());
+    bound.plan().recordColumnReads(frame.getRowAccess().getReads());
     StatementExecution execution = createExecution(bound, frame.getRowAccess());
     return Promise.start(() -> template.computeRow(execution.getRootFrame()))
         .andFinally(() -> closeExecution(execution));
@@ -141,7 +142,7 @@ final class FunctionHost extends RoutineHost {
     Plan plan = bound.plan();
     if (!needsOwnSnapshot(plan)) {
       session.state.checkAccess(plan);
-      rows.getReads().recordTimestampReads(plan.timestampTableIds());
+      plan.recordColumnReads(rows.getReads());
       return runPlan(bound, rows, request);
     }
 

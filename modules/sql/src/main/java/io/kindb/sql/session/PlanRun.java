@@ -248,7 +248,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (plan.needsBlock() && rows.findNestedStatements() == null) {
       throw new BlockRequiredException();
     }
-    rows.getReads().recordTimestampReads(plan.timestampTableIds());
+    plan.recordColumnReads(rows.getReads());
     if (plan.updatesOrDeletes()) {
       rows.getReads().beginModification(plan.unlockedReads());
     }

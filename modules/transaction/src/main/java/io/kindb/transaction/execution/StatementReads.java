@@ -49,6 +49,7 @@ final class StatementReads implements RowReads {
   private final int earlierStatementCount;
   private final List<TableSchema> readTables = new ArrayList<>(1);
   private Set<Integer> timestampTableIds = Set.of();
+  private boolean hasIncompleteCopy;
   private @Nullable PinnedView pinnedView;
   private @Nullable CallerWrites callerWrites;
 
@@ -331,6 +332,15 @@ final class StatementReads implements RowReads {
   public void recordRestoredTimestamps(int tableId) {
     recordTimestampReads(Set.of(tableId));
     storedReadCount++;
+  }
+
+  @Override
+  public void recordIncompleteCopy() {
+    hasIncompleteCopy = true;
+  }
+
+  boolean hasIncompleteCopy() {
+    return hasIncompleteCopy;
   }
 
   /** The rows that the transaction has written have its own timestamps, and not a backfill's. */

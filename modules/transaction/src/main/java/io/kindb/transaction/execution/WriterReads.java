@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * table}. A referential action counts as a write.
  *
  * <p>Under REPEATABLE READ every read counts, also one before the write. No wait adds the block's
- * rows to the snapshot, so such a transaction precedes the block instead.
+ * rows to the snapshot, so such a transaction precedes the block instead. So does one that copies
+ * whole rows without the unpublished column.
  */
 final class WriterReads {
   private final TransactionState state;
@@ -50,6 +51,9 @@ final class WriterReads {
         .getReads()
         .getTimestampTableIds()
         .forEach(id -> statementTableIds.add(TableClaims.getTimestampsId(id)));
+    if (attempt.getReads().hasIncompleteCopy()) {
+      statementTableIds.add(TableClaims.REPETITION_ID);
+    }
     if (isRepeatableRead()) {
       repeatableTableIds.addAll(statementTableIds);
       statementTableIds.addAll(repeatableTableIds);
