@@ -16,4 +16,8 @@ A migration that backfills one tenant's schema, and creates a table that another
 
 **Wrong guess.** A function cannot hide a built-in one, since creating it gives 0A000.
 
+**Open.** A function or client can compute a value from a whole row in one statement, and store it in another (`writeOfAValueComputedFromAWholeRowPrecedesTheBlock`).
+A column that the block adds can hide an enclosing query's in a missed write (`writeThatUsesAHiddenColumnPrecedesTheBlock`).
+A rule for either would lock ordinary backfills: at every `SELECT * INTO` or `RETURN NEW`, or at every second table that gains a column.
+
 **Tests.** `BackfillOrderTest`: `writeThatCopiesRowsWithoutTheNewColumnPrecedesTheBlock`, `insertWhoseTriggerCopiesItsRowPrecedesTheBlock`, `writeThatUsesAHiddenRelationPrecedesTheBlock` and `repetitionPrecedesLaterUsesOfSequences`.

@@ -102,7 +102,8 @@ final class AdditiveChanges {
     Set<RelationName> unqualifiedNames =
         baseNames.stream().map(RelationName::removeSchema).collect(Collectors.toSet());
     return streamRelationNames(change.target())
-        .anyMatch(name -> !baseNames.contains(name) && unqualifiedNames.contains(name.removeSchema()));
+        .anyMatch(
+            name -> !baseNames.contains(name) && unqualifiedNames.contains(name.removeSchema()));
   }
 
   private static Stream<RelationName> streamRelationNames(Catalog catalog) {
@@ -110,8 +111,11 @@ final class AdditiveChanges {
             catalog.tables().stream()
                 .filter(Table::isVisible)
                 .map(table -> new RelationName(table.namespace(), table.name())),
-            catalog.streamObjects(View.class).map(view -> new RelationName(view.namespace(), view.name())),
-            catalog.sequences().stream().map(sequence -> new RelationName(sequence.namespace(), sequence.name())))
+            catalog
+                .streamObjects(View.class)
+                .map(view -> new RelationName(view.namespace(), view.name())),
+            catalog.sequences().stream()
+                .map(sequence -> new RelationName(sequence.namespace(), sequence.name())))
         .flatMap(Function.identity());
   }
 

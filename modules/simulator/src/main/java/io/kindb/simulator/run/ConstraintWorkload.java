@@ -313,7 +313,8 @@ final class ConstraintWorkload implements Workload {
     }
     List<Column> childColumns = edge.getChild().getTable().columns();
     List<Column> parentColumns = edge.getParent().getTable().columns();
-    boolean sharesTenant = parentColumns.get(key.parentColumnIds().getFirst()).name().equals("tenant");
+    boolean sharesTenant =
+        parentColumns.get(key.parentColumnIds().getFirst()).name().equals("tenant");
     return key.childColumnIds().stream()
         .map(childColumns::get)
         .filter(column -> !(sharesTenant && column.name().equals("tenant")));

@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -248,7 +249,9 @@ class BackfillOrderTest extends TwoClientTestBase {
         "WITH old AS (DELETE FROM tasks WHERE id = 1 RETURNING *), new AS (INSERT INTO tasks TABLE old) SELECT 1",
         "UPDATE tasks SET points = length(tasks::text) WHERE id = 1",
         "UPDATE tasks SET points = length(to_jsonb(tasks.*)::text) WHERE id = 1",
-        "BEGIN; " + UPDATE + "; INSERT INTO versions SELECT length(t::text) FROM tasks t WHERE id = 1; COMMIT",
+        "BEGIN; "
+            + UPDATE
+            + "; INSERT INTO versions SELECT length(t::text) FROM tasks t WHERE id = 1; COMMIT",
         "DO 'DECLARE r record; BEGIN DELETE FROM tasks WHERE id = 1 RETURNING * INTO r; INSERT INTO tasks SELECT r.*; END'"
       })
   void writeThatCopiesRowsWithoutTheNewColumnPrecedesTheBlock(String write) {
@@ -283,6 +286,24 @@ class BackfillOrderTest extends TwoClientTestBase {
     client.query("COMMIT");
 
     assertThat(countRows("tasks WHERE id = 0 AND first IS NULL")).isOne();
+  }
+
+  @Test
+  @ExpectedFailure("only the whole rows in a write's own text count")
+  void writeOfAValueComputedFromAWholeRowPrecedesTheBlock() {
+    assertWritePrecedesTheBlock(
+        BACKFILL,
+        "DO 'DECLARE n int := (SELECT length(t::text) FROM tasks t WHERE id = 1); BEGIN UPDATE tasks SET points = n WHERE id = 1; END'",
+        "SELECT 1");
+  }
+
+  @Test
+  @ExpectedFailure("a new column is additive, although it can hide an enclosing query's")
+  void writeThatUsesAHiddenColumnPrecedesTheBlock() {
+    assertWritePrecedesTheBlock(
+        BACKFILL,
+        "UPDATE tasks SET points = (SELECT points + id FROM projects WHERE id = 5) WHERE id = 1",
+        "ALTER TABLE projects ADD points int DEFAULT 3");
   }
 
   private void assertWritePrecedesTheBlock(String beginning, String write, String ending) {

@@ -54,7 +54,8 @@ public final class BindContext {
   private static final int MAX_REBINDING_COUNT = 5000;
 
   private static final Set<QualifiedName> SEQUENCE_VALUE_VIEWS =
-      Set.of(new QualifiedName("pg_catalog", "pg_sequences"), new QualifiedName("kindb", "sequences"));
+      Set.of(
+          new QualifiedName("pg_catalog", "pg_sequences"), new QualifiedName("kindb", "sequences"));
 
   private final FunctionRegistry functions;
   private final SystemRelations systemRelations;

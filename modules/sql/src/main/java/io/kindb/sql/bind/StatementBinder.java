@@ -103,7 +103,9 @@ public final class StatementBinder {
   }
 
   BoundStatement planWrite(Environment enclosing, DmlStatement statement) {
-    return context.getWholeRows().bindClauses(/* isWriteInput= */ true, () -> planWriteClauses(enclosing, statement));
+    return context
+        .getWholeRows()
+        .bindClauses(/* isWriteInput= */ true, () -> planWriteClauses(enclosing, statement));
   }
 
   private BoundStatement planWriteClauses(Environment enclosing, DmlStatement statement) {
@@ -131,7 +133,11 @@ public final class StatementBinder {
   }
 
   private List<OutputColumn> bindReturning(DmlStatement statement, Scope scope) {
-    return context.getWholeRows().bindClauses(/* isWriteInput= */ false, () -> new ClauseBinder(scope, "RETURNING").bindItems(statement.returning()));
+    return context
+        .getWholeRows()
+        .bindClauses(
+            /* isWriteInput= */ false,
+            () -> new ClauseBinder(scope, "RETURNING").bindItems(statement.returning()));
   }
 
   private BoundStatement planReturning(Command command, DmlStatement statement, BoundWrite write) {

@@ -175,8 +175,9 @@ public record Plan(
         access.tables(),
         access.modification(),
         describeReads(),
-        readsSequenceValues || slots.stream()
-            .anyMatch(slot -> slot instanceof SequenceCall || slot instanceof RoutineCall));
+        readsSequenceValues
+            || slots.stream()
+                .anyMatch(slot -> slot instanceof SequenceCall || slot instanceof RoutineCall));
   }
 
   private TableAccess.Reads describeReads() {
