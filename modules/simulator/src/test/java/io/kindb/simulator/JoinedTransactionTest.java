@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.control.stream.LoggedTransaction;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -237,12 +238,7 @@ class JoinedTransactionTest extends SlotTestBase {
       simulation.runFor(60);
       sentLsns.add(runOnNode(1, _ -> reader.readTransactions(_ -> Promise.done())));
     }
-    runOnNode(
-        1,
-        _ -> {
-          reader.confirmLsn(sentLsns.get(20));
-          return reader.close();
-        });
+    confirmAndClose(1, reader, sentLsns.get(20));
 
     assertThat(sentLsns.getLast()).isGreaterThan(sentLsns.get(15));
     assertThat(runOnNode(1, ReplicationSlots::listSlots).getFirst().position().lsn())
@@ -294,6 +290,61 @@ class JoinedTransactionTest extends SlotTestBase {
     assertThat(readTransactions(1, openSlot(1))).containsExactly(CASCADE_AND_UPDATE);
   }
 
+  /** A subscriber's restarted worker may end the copy at the LSN from which it resumes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableCopyResumesWithinAJoinedTransactionOnlyAfterItsConfirmation(boolean isCopyConfirmed) {
+    String copyName = "pg_1_sync_2_3";
+    connection.query("SET kindb.stream_order = 'commit'");
+    connection.query(
+        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(copyName));
+    beginCascadeAndUpdateKey();
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+    connection.query("INSERT INTO notes VALUES (6, 60)");
+    finishCascade();
+    SlotReader mainReader = openSlot(1);
+    LoggedTransaction joined = readDecodedTransactions(1, mainReader).getFirst().source();
+    SlotReader copyReader = openSlot(2, copyName, /* startLsn= */ 0);
+    long originLsn =
+        readDecodedTransactions(2, copyReader).stream()
+            .filter(
+                transaction ->
+                    transaction.changes().stream()
+                        .anyMatch(change -> change.table().getTable().name().equals("notes")))
+            .findFirst()
+            .orElseThrow()
+            .source()
+            .getEndLsn();
+    confirmAndClose(2, copyReader, isCopyConfirmed ? originLsn : 0);
+
+    assertThatThrownBy(() -> openSlot(2, copyName, originLsn))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+    assertThat(readChanges(2, openSlot(2, copyName, joined.getEndLsn()))).isEmpty();
+    confirmAndClose(1, mainReader, joined.getEndLsn());
+    assertThat(readChanges(2, openSlot(2, copyName, originLsn)))
+        .startsWith("INSERT notes 6")
+        .doesNotContain("INSERT notes 5");
+  }
+
+  /** After a reconnection, a subscriber may end a table's copy at the confirmed LSN. */
+  @Test
+  void confirmedLsnStaysAtTheBeginOfAPartlyReceivedJoinedTransaction() {
+    beginCascadeAndUpdateKey();
+    finishCascade();
+    SlotReader reader = openSlot(1);
+    LoggedTransaction joined = readDecodedTransactions(1, reader).getFirst().source();
+
+    confirmAndClose(1, reader, joined.commitLsn());
+
+    SlotReader nextReader = openSlot(2);
+    assertThat(nextReader.getConfirmedLsn()).isEqualTo(joined.beginLsn());
+    assertThat(readTransactions(2, nextReader)).containsExactly(CASCADE_AND_UPDATE);
+    confirmAndClose(2, nextReader, joined.getEndLsn());
+    assertThat(openSlot(1).getConfirmedLsn()).isEqualTo(joined.getEndLsn());
+  }
+
   /**
    * Each row of the cascade is a direct child of its root, and the last ones reference the first.
    */
@@ -329,6 +380,15 @@ class JoinedTransactionTest extends SlotTestBase {
     simulation.runFor(280);
     connection.query("BEGIN; DELETE FROM projects; COMMIT");
     simulation.await(renaming).requireSuccess();
+  }
+
+  private void confirmAndClose(int nodeIndex, SlotReader reader, long lsn) {
+    runOnNode(
+        nodeIndex,
+        _ -> {
+          reader.confirmLsn(lsn);
+          return reader.close();
+        });
   }
 
   private void beginCascadeAndUpdateKey() {

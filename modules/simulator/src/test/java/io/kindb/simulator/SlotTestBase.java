@@ -58,7 +58,8 @@ abstract class SlotTestBase {
                 startLsn,
                 joinsTransactions,
                 cluster.getMachine(nodeIndex).getProcess().getDisk(),
-                SpillDirectory.NAME));
+                SpillDirectory.NAME,
+                /* cancellationCheck= */ () -> {}));
   }
 
   List<String> readChanges(int nodeIndex, SlotReader reader) {

@@ -283,7 +283,8 @@ public final class ReplicationSlots {
       long startLsn,
       boolean joinsTransactions,
       Disk disk,
-      String spillDirectory) {
+      String spillDirectory,
+      Runnable cancellationCheck) {
     return getIdleSlot(name, owner)
         .then(
             slot -> {
@@ -297,7 +298,9 @@ public final class ReplicationSlots {
                     ? SlotHold.createLostError()
                     : SlotStore.createUndefinedError(name);
               }
-              return store.updateSlot(slot, current -> current.withOwner(owner));
+              return new TableCopyCheck(store, this::getHold, slot, cancellationCheck)
+                  .checkStart(startLsn)
+                  .then(_ -> store.updateSlot(slot, current -> current.withOwner(owner)));
             })
         .map(
             slot ->

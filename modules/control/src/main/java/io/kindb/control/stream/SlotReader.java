@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  *
  * <p>Invariant: the holds advance only to a stored position, and a position is stored only after
  * the consumer has confirmed its LSN. So every unconfirmed transaction can be decoded again, on any
- * node. No position within a joined transaction is stored.
+ * node. No position or confirmed LSN within a joined transaction is stored.
  */
 public final class SlotReader {
   private static final long HOLD_ADVANCE_INTERVAL_MILLIS = 10_000;
@@ -36,6 +36,7 @@ public final class SlotReader {
   private final ChangeDecoder decoder;
   private final TransactionJoiner joiner;
   private final ArrayDeque<StreamPosition> unconfirmedPositions = new ArrayDeque<>();
+  private final ArrayDeque<JoinPlanner.Range> unconfirmedRanges = new ArrayDeque<>();
   private StreamPosition confirmedPosition;
   private long confirmedLsn;
 
@@ -69,7 +70,7 @@ public final class SlotReader {
             joinsTransactions,
             fileFactory,
             startLsn,
-            this::discardPositions);
+            this::recordRange);
   }
 
   /** Returns the LSN below which no commit is sent again. */
@@ -159,6 +160,16 @@ public final class SlotReader {
     return decodedLsn;
   }
 
+  /** At the limit, {@code range} extends the last range, which only delays a confirmation. */
+  private void recordRange(JoinPlanner.Range range) {
+    long beginLsn =
+        unconfirmedRanges.size() == MAX_UNCONFIRMED_POSITION_COUNT
+            ? unconfirmedRanges.removeLast().beginLsn()
+            : range.beginLsn();
+    unconfirmedRanges.add(new JoinPlanner.Range(beginLsn, range.commitLsn()));
+    discardPositions(range);
+  }
+
   private void discardPositions(JoinPlanner.Range range) {
     for (Iterator<StreamPosition> positions = unconfirmedPositions.descendingIterator();
         positions.hasNext(); ) {
@@ -187,9 +198,19 @@ public final class SlotReader {
    * States that the consumer no longer needs the transactions that committed below {@code lsn}. If
    * that is the end of a transaction, the position stays before it, since the consumer may restart
    * from the LSN of its last change.
+   *
+   * <p>An LSN within a joined transaction counts as its begin. A subscriber reports such LSNs, and
+   * after a reconnection it may end a table's copy at the confirmed one.
    */
   public void confirmLsn(long lsn) {
-    confirmedLsn = Math.max(confirmedLsn, Math.min(lsn, decodedLsn));
+    long flushedLsn = Math.min(lsn, decodedLsn);
+    while (!unconfirmedRanges.isEmpty() && unconfirmedRanges.getFirst().commitLsn() < flushedLsn) {
+      unconfirmedRanges.removeFirst();
+    }
+    if (!unconfirmedRanges.isEmpty()) {
+      flushedLsn = Math.min(flushedLsn, unconfirmedRanges.getFirst().beginLsn());
+    }
+    confirmedLsn = Math.max(confirmedLsn, flushedLsn);
     while (!unconfirmedPositions.isEmpty()
         && unconfirmedPositions.getFirst().lsn() < confirmedLsn) {
       confirmedPosition = unconfirmedPositions.removeFirst();

@@ -15,8 +15,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Refuses the snapshot of a table's copy if it is within a joined transaction of another slot. The
- * subscriber would apply all of that transaction, although the copy has its earlier changes.
+ * Refuses to start or resume a table's copy within a joined transaction that another slot may still
+ * send. The copy could end there, and the subscriber would then apply all of that transaction,
+ * although the table has its earlier changes.
  *
  * <p>The check decodes the log as those slots do, but for all publications. So it finds every range
  * that one of their consumers can get.
@@ -24,11 +25,13 @@ import java.util.function.Function;
 final class TableCopyCheck {
   /** The stream of one other slot. */
   private final class Replay {
+    final String slotName;
     final ChangeDecoder decoder;
     final JoinPlanner planner;
     StreamPosition position;
 
     Replay(ReplicationSlot slot) {
+      slotName = slot.name();
       SlotHold hold = holdLookup.apply(slot);
       List<String> publicationNames =
           hold.gateway()
@@ -61,6 +64,17 @@ final class TableCopyCheck {
           .andFinally(merger::close);
     }
 
+    /** Yields whether {@code lsn} is within a range. Reads through the hold of the copy's slot. */
+    Promise<Boolean> isWithinRange(long lsn) {
+      return readUntil(
+              holdLookup.apply(copySlot),
+              /* endTimestamp= */ Long.MAX_VALUE,
+              () ->
+                  position.lsn() >= lsn
+                      && (planner.findUndecidedLsn() > lsn || planner.findRange(lsn) != null))
+          .map(_ -> planner.findRange(lsn) != null);
+    }
+
     Promise<Unit> planJoins(LoggedTransaction transaction) {
       return decoder.decodeTransaction(transaction).then(planner::addTransaction);
     }
@@ -68,31 +82,61 @@ final class TableCopyCheck {
 
   private final SlotStore store;
   private final Function<ReplicationSlot, SlotHold> holdLookup;
-  private final ReplicationSlot created;
+  private final ReplicationSlot copySlot;
   private final Runnable cancellationCheck;
   private final List<Replay> replays = new ArrayList<>();
 
-  /** Does nothing unless {@code created} is the slot of a table's copy. */
+  /** Does nothing unless {@code copySlot} is the slot of a table's copy. */
   TableCopyCheck(
       SlotStore store,
       Function<ReplicationSlot, SlotHold> holdLookup,
-      ReplicationSlot created,
+      ReplicationSlot copySlot,
       Runnable cancellationCheck) {
     this.store = store;
     this.holdLookup = holdLookup;
-    this.created = created;
+    this.copySlot = copySlot;
     this.cancellationCheck = cancellationCheck;
   }
 
   /**
    * Reads the other slots up to {@code heldTimestamp}, from which the new slot holds the logs. Must
    * precede the snapshot.
-   *
-   * <p>A subscriber's main slot is in use when a copy begins. So an idle slot, whose backlog may be
-   * large, is read only if none is more advanced.
    */
   Promise<Unit> readBacklogs(long heldTimestamp) {
-    if (!created.isTableCopy()) {
+    return readBacklogs(heldTimestamp, /* checkedLsn= */ Long.MAX_VALUE);
+  }
+
+  /** Fails with SQLSTATE 40001, after which a subscriber starts the copy again. */
+  Promise<Unit> checkSnapshot(long snapshotLsn) {
+    return checkLsn(snapshotLsn, "snapshot", "Create the slot again.");
+  }
+
+  /**
+   * Fails with SQLSTATE 40001 until the other slots have confirmed the range of {@code startLsn}.
+   * After that error a subscriber's apply worker continues without the table, and retries its copy.
+   */
+  Promise<Unit> checkStart(long startLsn) {
+    boolean startsAtSnapshot = copySlot.snapshot() != null && startLsn <= copySlot.confirmedLsn();
+    return startsAtSnapshot
+        ? Promise.done()
+        : readBacklogs(copySlot.position().timestamp(), startLsn)
+            .then(
+                _ ->
+                    checkLsn(
+                        startLsn,
+                        "start LSN " + Lsns.formatLsn(startLsn),
+                        "Retry when that slot's confirmed_flush_lsn has passed the start LSN."));
+  }
+
+  /**
+   * Omits the slots that have confirmed {@code checkedLsn}, since no LSN within a range is
+   * confirmed.
+   *
+   * <p>A subscriber's main slot is in use when a copy begins or resumes. So an idle slot, whose
+   * backlog may be large, is read only if none is more advanced.
+   */
+  private Promise<Unit> readBacklogs(long heldTimestamp, long checkedLsn) {
+    if (!copySlot.isTableCopy()) {
       return Promise.done();
     }
     return readDelayingSlots()
@@ -101,37 +145,30 @@ final class TableCopyCheck {
                 Parallel.forEach(
                     slots.stream()
                         .filter(slot -> slot.owner() != null || slot.equals(slots.getLast()))
+                        .filter(slot -> slot.confirmedLsn() < checkedLsn)
                         .toList(),
                     1,
                     slot -> readBacklog(slot, heldTimestamp)));
   }
 
-  /** Fails with SQLSTATE 40001, after which a subscriber starts the copy again. */
-  Promise<Unit> checkSnapshot(long snapshotLsn) {
-    return Parallel.forEach(replays, 1, replay -> checkSnapshot(replay, snapshotLsn));
-  }
-
-  private Promise<Unit> checkSnapshot(Replay replay, long snapshotLsn) {
-    JoinPlanner planner = replay.planner;
-    return replay
-        .readUntil(
-            holdLookup.apply(created),
-            /* endTimestamp= */ Long.MAX_VALUE,
-            () ->
-                replay.position.lsn() >= snapshotLsn
-                    && (planner.findUndecidedLsn() > snapshotLsn
-                        || planner.findRange(snapshotLsn) != null))
-        .map(
-            unit -> {
-              if (planner.findRange(snapshotLsn) != null) {
-                throw new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "the snapshot of replication slot \"%s\" is within a cascade that another slot sends as one transaction"
-                            .formatted(created.name()))
-                    .withField(SqlException.Field.HINT, "Create the slot again.");
-              }
-              return unit;
-            });
+  private Promise<Unit> checkLsn(long lsn, String description, String hint) {
+    return Parallel.forEach(
+        replays,
+        1,
+        replay ->
+            replay
+                .isWithinRange(lsn)
+                .map(
+                    isWithinRange -> {
+                      if (isWithinRange) {
+                        throw new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "the %s of replication slot \"%s\" is within a cascade that slot \"%s\" sends as one transaction"
+                                    .formatted(description, copySlot.name(), replay.slotName))
+                            .withField(SqlException.Field.HINT, hint);
+                      }
+                      return Unit.VALUE;
+                    }));
   }
 
   /** Yields them from the least advanced. */
@@ -145,7 +182,7 @@ final class TableCopyCheck {
                         slot ->
                             slot.delaysDeletes()
                                 && slot.state() == ReplicationSlot.State.READY
-                                && slot.databaseId() == created.databaseId())
+                                && slot.databaseId() == copySlot.databaseId())
                     .sorted(Comparator.comparingLong(slot -> slot.position().timestamp()))
                     .toList());
   }

@@ -155,7 +155,8 @@ final class SlotConsumer {
             lsn,
             /* joinsTransactions= */ true,
             disk,
-            SpillDirectory.NAME)
+            SpillDirectory.NAME,
+            /* cancellationCheck= */ () -> {})
         .then(
             reader -> {
               loop.schedule(durationMillis, reader::close);

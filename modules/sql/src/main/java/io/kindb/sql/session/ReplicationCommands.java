@@ -258,7 +258,8 @@ final class ReplicationCommands implements SessionSlots {
             Lsns.parseLsn(start.startLsn()),
             /* joinsTransactions= */ delaysDeletes(),
             engine.getServices().spillDirectory().getDisk(),
-            SpillDirectory.NAME)
+            SpillDirectory.NAME,
+            interruption.getCancellation()::throwIfCancelled)
         .then(
             reader ->
                 new ReplicationStream(
