@@ -1,11 +1,13 @@
-# A child with a new reference follows its parent in a joined transaction
+# A child with a new reference followed its parent in a joined transaction
 
-**Open.** One independent model tester predicted it from the code, and another reproduced it with a subscriber that enforces its keys.
+**Found by** two independent model testers. One predicted it from the code, and the other stopped a subscriber that enforced its keys.
 
-## Cause
+**How it showed.** A cascade deleted a label, and a client reused its key. A comment with that label then got a reference through another foreign key, before the cascade deleted it. The stream sent the label's delete first.
 
-Inferred: `ReferenceOrder` records that a row has gained a reference, but not through which foreign key. So it takes the child for one of the new row that reuses its deleted parent's key.
+**Cause.** `ReferenceOrder` recorded that a row had gained a reference, but not which. So it took the child for one of the key's new row. It did the same for an update that removed the reference, and for a reference that was added before the key's reuse.
 
-## Test
+**Fix.** Each added reference records which row had its key at the time, and any other belongs to the key's first row. Its removal precedes that row's delete. An update still stays behind an update of its parent's key, whose ON UPDATE action it may be.
 
-`JoinedTransactionTest.childWithAnotherNewReferencePrecedesItsParentWhoseKeyWasReused` is expected to fail.
+**Cost.** Four more bytes for each key, 16 for each added reference, and 8 for each later change of a row that keeps one.
+
+**Tests.** In `JoinedTransactionTest`: `childWithAnotherNewReferencePrecedesItsParentWhoseKeyWasReused`, `updateThatRemovesAReferencePrecedesItsParentWhoseKeyWasReused`, `newChildPrecedesTheRowThatItReferencedBeforeItsKeyWasReused` and `childThatReferencesTheNewRowOfAReusedKeyFollowsIt`.

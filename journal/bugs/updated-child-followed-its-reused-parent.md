@@ -4,7 +4,7 @@
 
 **Cause.** `ReferenceOrder` let a deleted child precede the first row of its parent's key only if no earlier change had written that child. It took an updated child for one of the key's new row.
 
-**Fix.** Only a change that adds a reference makes that difference. A child that got a reference through another foreign key is still taken for one of the new row, which is the stated exception for a key that passes to another row.
+**Fix.** Only a change that adds a reference makes that difference. A [later fix](new-reference-reordered-a-joined-child.md) tells the references of one row apart.
 
 **Cost.** Four bytes for each sorted change.
 

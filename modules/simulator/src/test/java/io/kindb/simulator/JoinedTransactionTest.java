@@ -195,7 +195,6 @@ class JoinedTransactionTest extends SlotTestBase {
   }
 
   @Test
-  @ExpectedFailure("the sort records new references for each row, and not for each foreign key")
   void childWithAnotherNewReferencePrecedesItsParentWhoseKeyWasReused() {
     connection.query(
         "CREATE TABLE owners (id int PRIMARY KEY); ALTER TABLE comments ADD owner_id int REFERENCES owners");
@@ -204,12 +203,61 @@ class JoinedTransactionTest extends SlotTestBase {
     assertUpdatedChildPrecedesItsParent("owner_id = 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL", "8"})
+  void updateThatRemovesAReferencePrecedesItsParentWhoseKeyWasReused(String labelId) {
+    assertThat(reuseKeyAndUpdateChild("INSERT INTO labels VALUES (8)", "label_id = " + labelId))
+        .containsSubsequence("UPDATE comments 3", "DELETE labels 7", "INSERT labels 7");
+  }
+
+  @Test
+  void childThatReferencesTheNewRowOfAReusedKeyFollowsIt() {
+    assertThat(
+            reuseKeyAndUpdateChild("SELECT 1", "label_id = NULL; UPDATE comments SET label_id = 7"))
+        .containsExactlyInAnyOrder(
+            "UPDATE comments 3",
+            "DELETE labels 7",
+            "INSERT labels 7",
+            "UPDATE comments 3",
+            "DELETE comments 3",
+            "DELETE tasks 2",
+            "DELETE projects 1")
+        .containsSubsequence(
+            "UPDATE comments 3",
+            "DELETE labels 7",
+            "INSERT labels 7",
+            "UPDATE comments 3",
+            "DELETE comments 3");
+  }
+
+  @Test
+  void newChildPrecedesTheRowThatItReferencedBeforeItsKeyWasReused() {
+    connection.query(
+        "ALTER TABLE notes ADD user_id int REFERENCES users DEFERRABLE INITIALLY DEFERRED");
+    connection.query("INSERT INTO users VALUES (7)");
+    connection.query(
+        """
+        BEGIN; INSERT INTO notes VALUES (5, 50, 7); DELETE FROM users WHERE id = 7;
+        INSERT INTO users VALUES (7); DELETE FROM notes; COMMIT""");
+
+    assertThat(readTransactions(1, openSlot(1)).getLast())
+        .containsExactly("INSERT notes 5", "DELETE notes 5", "DELETE users 7", "INSERT users 7");
+  }
+
   private void assertUpdatedChildPrecedesItsParent(String assignment) {
+    assertThat(reuseKeyAndUpdateChild("SELECT 1", assignment))
+        .containsSubsequence("DELETE comments 3", "DELETE labels 7", "INSERT labels 7");
+  }
+
+  /** Returns the changes from the cascade on, which follows the statement {@code setup}. */
+  private List<String> reuseKeyAndUpdateChild(String setup, String assignment) {
     connection.query(
         """
         CREATE TABLE labels (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
         ALTER TABLE comments ADD label_id int REFERENCES labels, ADD body text""");
     connection.query("INSERT INTO labels VALUES (7, 1); UPDATE comments SET label_id = 7");
+    connection.query(setup);
+    long startLsn = readDecodedTransactions(1, openSlot(1)).getLast().source().getEndLsn();
     SimulatedConnection locker = cluster.connect(2);
     locker.query("BEGIN; SELECT * FROM comments FOR UPDATE");
     connection.query("SET cascade_wait = 0");
@@ -218,9 +266,7 @@ class JoinedTransactionTest extends SlotTestBase {
     connection.query("INSERT INTO labels VALUES (7)");
     locker.query("UPDATE comments SET %s; COMMIT".formatted(assignment));
     finishCascade();
-
-    assertThat(readChanges(1, openSlot(1)))
-        .containsSubsequence("DELETE comments 3", "DELETE labels 7", "INSERT labels 7");
+    return readChanges(1, openSlot(1, startLsn));
   }
 
   @Test

@@ -48,13 +48,31 @@ final class ReferenceOrder {
   /** The list of the changes that have referenced the key, perhaps while no row had it. */
   private static final int EARLY_CHILDREN = 3;
 
-  /** The list of the changes that have removed a reference to the key's first row. */
-  private static final int FIRST_CHILDREN = 4;
+  /** The address of the record of the key's last holder. */
+  private static final int LAST_HOLDER = 4;
 
-  /** The address of such a list for the key's last row. */
-  private static final int FORMER_CHILDREN = 5;
+  /** The record of its first holder, which the stored rows reference. */
+  private static final int FIRST_HOLDER = 5;
 
-  private static final int KEY_WORD_COUNT = 6;
+  // The offsets in the record of a holder: one of the rows that have a key in turn.
+
+  /** The list of the changes that have removed a reference to it. */
+  private static final int FORMER_CHILDREN = 0;
+
+  /** The change that has given up the key, if that is a delete. */
+  private static final int DELETER = 1;
+
+  private static final int HOLDER_WORD_COUNT = 2;
+  private static final int KEY_WORD_COUNT = FIRST_HOLDER + HOLDER_WORD_COUNT;
+
+  // The offsets in the record of a reference that a change has added.
+
+  private static final int REFERENCED_KEY = 0;
+
+  /** The holder of that key at the time, or {@link #NONE} if no row had it. */
+  private static final int REFERENCED_HOLDER = 1;
+
+  private static final int REFERENCE_WORD_COUNT = 2;
 
   // The offsets in the record of a change.
 
@@ -64,8 +82,8 @@ final class ReferenceOrder {
   /** The list of the {@link #FORMER_CHILDREN} of the keys that it gives up. */
   private static final int AWAITED_LISTS = 1;
 
-  /** The last change of its row, up to itself, that has added a reference. */
-  private static final int REFERENCE_ADDER = 2;
+  /** The list of the added references that its row has afterward. The others are stored ones. */
+  private static final int ADDED_REFERENCES = 2;
 
   private static final int CHANGE_WORD_COUNT = 3;
 
@@ -228,26 +246,49 @@ final class ReferenceOrder {
       words.set(address + TAKER, NONE);
       words.set(address + RELEASER, index);
       words.set(address + EARLY_CHILDREN, NONE);
-      appendValue(
-          changeAddresses.getInt(index) + AWAITED_LISTS, words.getInt(address + FORMER_CHILDREN));
+      int holder = words.getInt(address + LAST_HOLDER);
+      words.set(holder + DELETER, change.newValue() == null ? index : NONE);
+      appendValue(changeAddresses.getInt(index) + AWAITED_LISTS, holder + FORMER_CHILDREN);
     }
-    int adderIndex =
-        writerIndex == NONE
-            ? NONE
-            : words.getInt(changeAddresses.getInt(writerIndex) + REFERENCE_ADDER);
-    words.set(
-        changeAddresses.getInt(index) + REFERENCE_ADDER,
-        keys.addedReferences.isEmpty() ? adderIndex : index);
-    boolean deletesStoredReferences = change.newValue() == null && adderIndex == NONE;
+    removeReferences(keys, index, writerIndex);
+    return index;
+  }
+
+  /**
+   * A removal precedes the release of the key's last holder, and that of the holder which the row
+   * has referenced. If both that release and the removal are updates, it stays behind the release,
+   * whose ON UPDATE action it may be.
+   */
+  private void removeReferences(ChangedKeys keys, int index, int writerIndex) {
+    var references = new IntArrayList(0);
+    if (writerIndex != NONE) {
+      visitBackward(changeAddresses.getInt(writerIndex) + ADDED_REFERENCES, references::add);
+    }
     for (byte[] key : keys.removedReferences) {
       int address = getKey(key);
-      int list = words.getInt(address + FORMER_CHILDREN);
-      appendValue(list, index);
-      if (deletesStoredReferences && list != address + FIRST_CHILDREN) {
-        appendValue(address + FIRST_CHILDREN, index);
+      int lastHolder = words.getInt(address + LAST_HOLDER);
+      appendValue(lastHolder + FORMER_CHILDREN, index);
+      int holder = takeReferencedHolder(references, address);
+      if (holder != NONE
+          && holder != lastHolder
+          && (keys.change.newValue() == null || words.getInt(holder + DELETER) != NONE)) {
+        appendValue(holder + FORMER_CHILDREN, index);
       }
     }
-    return index;
+    references.forEach(
+        (int reference) ->
+            appendValue(changeAddresses.getInt(index) + ADDED_REFERENCES, reference));
+  }
+
+  /** Removes the references to the key at {@code keyAddress} from {@code addedReferences}. */
+  private int takeReferencedHolder(IntList addedReferences, int keyAddress) {
+    int holder = keyAddress + FIRST_HOLDER;
+    for (int index = addedReferences.size() - 1; index >= 0; index--) {
+      if (words.getInt(addedReferences.getInt(index) + REFERENCED_KEY) == keyAddress) {
+        holder = words.getInt(addedReferences.removeInt(index) + REFERENCED_HOLDER);
+      }
+    }
+    return holder;
   }
 
   /** A step gives up its keys and references, then takes keys, and then references them. */
@@ -272,6 +313,12 @@ final class ReferenceOrder {
         if (takerIndex == NONE) {
           appendValue(address + EARLY_CHILDREN, index);
         }
+        int reference = allocateWords(REFERENCE_WORD_COUNT);
+        words.set(reference + REFERENCED_KEY, address);
+        if (takerIndex != NONE || words.getInt(address + RELEASER) == NONE) {
+          words.set(reference + REFERENCED_HOLDER, words.getInt(address + LAST_HOLDER));
+        }
+        appendValue(changeAddresses.getInt(index) + ADDED_REFERENCES, reference);
       }
       index++;
     }
@@ -285,7 +332,7 @@ final class ReferenceOrder {
     visitBackward(address + EARLY_CHILDREN, childIndex -> addDependency(childIndex, index));
     words.set(address + EARLY_CHILDREN, NONE);
     if (releaserIndex != NONE) {
-      words.set(address + FORMER_CHILDREN, allocateWords(1));
+      words.set(address + LAST_HOLDER, allocateWords(HOLDER_WORD_COUNT));
     }
   }
 
@@ -300,7 +347,7 @@ final class ReferenceOrder {
     if (address == NONE) {
       address = allocateWords(KEY_WORD_COUNT);
       keyAddressesByHash.addAddress(hash, address);
-      words.set(address + FORMER_CHILDREN, address + FIRST_CHILDREN);
+      words.set(address + LAST_HOLDER, address + FIRST_HOLDER);
     }
     return address;
   }
