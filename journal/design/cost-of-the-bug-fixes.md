@@ -26,6 +26,15 @@ Three nodes shared 12 CPUs of a quiet machine, and the clients had 8 others. Rel
 I profiled four of the slower cases on one node, with about 9,000 samples for each build. No class gained more than 0.7% of the samples: `ByteWriter`, then `PrepareEvaluator`, `Slices`, `DelayedAcknowledgementHandler`, `CommitLocks` and `SnapshotBarriers`.
 So the cost is spread over the slicing, the memory accounts and the row events, and I found nothing to remove.
 
+I then suspected that the first pass had been too short to compile the code, and repeated the twelve cases with two passes before the measured one, of 3 s. This host withheld CPU time, less in each pair, which moved the results more than the builds did:
+
+| Four alternating pairs | 0.4.0 | 441189ee |
+|---|---|---|
+| Geometric mean of the twelve rates, thousands | 11.1; 14.1; 16.0; 20.3 | 13.2; 13.4; 16.9; 19.6 |
+| Seconds for which the CPUs waited for the host's, in a run of 108 s | 80; 33; 26; 7 | 38; 47; 28; 0.4 |
+
+The medians are equal. But in the last pair, the only quiet one, the new build is again 4% slower, and its join is 14% slower. So a cost of a few percent is likely.
+
 ## The mix, and the slow first run
 
 In [three earlier series](hop-latency.md#one-machine) the new build's first run was a fifth slower, and I suspected the workers' placement. In all of them 0.4.0 had run first. So I exchanged the order, with the command in [Performance](../../docs/performance.md#one-machine):

@@ -65,6 +65,8 @@ Written before the runs. Local nodes cannot answer them, since their packets are
 1. With 40 million rows: do batched steps, the audit at one snapshot and larger undo batches gain on 48 machines what they gain in the simulator? Do commits
    keep their rate beside slow barriers, after a zone's return and a power loss?
 2. With 200 million rows and the final code: what is the table above now, and what are the latency and the saturated rate beside 0.4.0 on the same machines?
+3. With the code of the release, which has the fixes of the zone's stall: what is that table? Beside a working backup and a recorded history, how long do a zone's loss and
+   return and a power loss delay requests, what do the slow ones wait for, and is every cascade confirmed in time? Fewer machines cannot show the barriers and cold leaders of 48.
 
 ## Release 0.5.0
 
