@@ -65,4 +65,4 @@ An independent model tester ran that on four real nodes with one replica. Three 
 | As a kill directly after the statement left them | Starts with the others | No image had the final catalog. A scan got 40001 until a rename, about 45 s after the start, and 26 of 40 rows remained |
 
 The first row takes a majority's loss of synced data, stale images, and clients before step 4 of the recovery. The last takes that loss and a failure of all nodes within a second of the rewrite.
-Its source rows are deleted and the definition of their copies is lost, so only the synced image above can prevent it. `rewriteThatNoImageHasKeepsTheRowsOfAnIntactPartition` shows it, and is expected to fail.
+Its source rows are deleted and the definition of their copies is lost, so only a synced image can prevent it. That was [added later](rewrite-deleted-its-source-before-any-image-was-saved.md).

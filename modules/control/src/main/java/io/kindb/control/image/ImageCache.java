@@ -27,6 +27,7 @@ final class ImageCache {
   private final RecordFile<PeerList> peerFile;
   private @Nullable PeerList writtenPeers;
   private @Nullable ClusterImage unwrittenImage;
+  private Promise<Unit> lastWrite = Promise.done();
   private boolean writing;
 
   ImageCache(NodeRuntime runtime) {
@@ -66,12 +67,20 @@ final class ImageCache {
     }
   }
 
-  private void writeNextImage() {
+  /** Completes when the last scheduled image is durable. Does not wait for the write interval. */
+  Promise<Unit> flushImage() {
     ClusterImage image = unwrittenImage;
     unwrittenImage = null;
-    writing = image != null;
     if (image != null) {
-      writeImage(image).onValue(_ -> loop.schedule(WRITE_INTERVAL_MILLIS, this::writeNextImage));
+      lastWrite = lastWrite.then(_ -> writeImage(image));
+    }
+    return lastWrite;
+  }
+
+  private void writeNextImage() {
+    writing = unwrittenImage != null;
+    if (writing) {
+      flushImage().onValue(_ -> loop.schedule(WRITE_INTERVAL_MILLIS, this::writeNextImage));
     }
   }
 

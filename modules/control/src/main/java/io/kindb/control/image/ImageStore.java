@@ -112,6 +112,11 @@ public final class ImageStore {
             });
   }
 
+  /** Completes when the current image is durable. Called on loop 0. */
+  public Promise<Unit> flushImage() {
+    return cache.flushImage();
+  }
+
   /** Applies the part of {@code update} that directly follows the current revision. */
   public void applyUpdate(ImageUpdate update) {
     ClusterImage oldImage = getImage();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.control.SchemaChangeStatus;
+import io.kindb.control.image.ImageStore;
 import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.JobHeader;
@@ -60,6 +61,7 @@ public final class JobRunner {
 
   private final Gateway gateway;
   private final MetadataLeadership leadership;
+  private final ImageStore imageStore;
   private final PartitionBroadcast broadcast;
   private final JobQueue queue;
   private final Function<MetadataRequest.AcquireDdlLock, Promise<MetadataResponse>> lockService;
@@ -74,10 +76,12 @@ public final class JobRunner {
   public JobRunner(
       Gateway gateway,
       MetadataLeadership leadership,
+      ImageStore imageStore,
       JobQueue queue,
       Function<MetadataRequest.AcquireDdlLock, Promise<MetadataResponse>> lockService) {
     this.gateway = gateway;
     this.leadership = leadership;
+    this.imageStore = imageStore;
     this.queue = queue;
     this.lockService = lockService;
     broadcast = new PartitionBroadcast(leadership, gateway.router());
@@ -253,7 +257,7 @@ public final class JobRunner {
     List<Work> cleanups =
         interruptedJobIds.remove(job.header().jobId()) ? listCleanups(job, liveIds) : List.of();
 
-    return Promise.all(List.of(retirePredecessor(version), broadcast.dropRelations(droppedIds)))
+    return Promise.all(List.of(retirePredecessor(version), dropRelations(droppedIds)))
         .then(
             _ ->
                 Parallel.forEach(
@@ -262,6 +266,18 @@ public final class JobRunner {
                     work ->
                         new WorkCoordinator(gateway, leadership, work, new BitSet(), () -> false)
                             .runWork()));
+  }
+
+  /**
+   * Saves the image first. If the metadata log loses its end, only that file defines the relations
+   * that replace {@code relationIds}.
+   */
+  private Promise<Unit> dropRelations(List<Integer> relationIds) {
+    return relationIds.isEmpty()
+        ? Promise.done()
+        : imageStore
+            .flushImage()
+            .then(_ -> leadership.runIfActive(() -> broadcast.dropRelations(relationIds)));
   }
 
   /** The backfill's version is closed by now, so no interrupted task can still add an entry. */

@@ -60,7 +60,7 @@ public final class MetadataLeader {
     topologyManager = new TopologyManager(gateway.loop(), leadership, inspector);
     version1Cascades = new Version1CascadeMonitor(gateway, leadership, topologyManager);
     jobQueue = new JobQueue(gateway.loop(), leadership);
-    jobRunner = new JobRunner(gateway, leadership, jobQueue, this::acquireDdlLock);
+    jobRunner = new JobRunner(gateway, leadership, imageStore, jobQueue, this::acquireDdlLock);
     blockService = new BlockService(gateway.loop(), leadership);
     versionCloser = new LostVersionCloser(gateway, leadership);
     imageAdopter = new ImageAdopter(gateway.loop(), leadership, versionCloser);

@@ -1,7 +1,6 @@
 package io.kindb.control.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
@@ -366,20 +365,28 @@ class LostBackfillTest {
         .containsExactly(2);
   }
 
-  @Test
-  @ExpectedFailure("a partition has applied the rewrite, but no node has saved its catalog")
-  void rewriteThatNoImageHasKeepsTheRowsOfAnIntactPartition() {
+  /** All nodes fail as the source rows are deleted, or after the statement has succeeded. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewriteThatNoImageHasKeepsTheRowsOfAnIntactPartition(boolean awaitsStatement) {
     TestCluster cluster = createUnreplicatedCluster();
     TestNode intactNode = findNonVoter(cluster);
     List<TestNode> damagedNodes =
         cluster.nodes.stream().filter(node -> !node.equals(intactNode)).toList();
     List<DiskImage> copies = copyDisks(damagedNodes);
-    cluster.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
+    int sourceId = cluster.getSchema().findTable("h").getId();
+    Promise<Unit> rewrite = intactNode.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
+    cluster.simulation.runUntil(
+        () -> awaitsStatement ? rewrite.isDone() : intactNode.listLedKeys(sourceId).isEmpty());
     cluster.nodes.forEach(node -> node.machine.kill());
 
     truncateLogs(cluster, damagedNodes, copies);
 
-    assertThatCode(() -> assertThat(cluster.readRows("h")).hasSize(100)).doesNotThrowAnyException();
+    assertThat(cluster.readRows("t")).hasSize(100);
+    // The damaged partitions have not validated their rows, as after any partially lost rewrite.
+    assertIncomplete(cluster, cluster.selectServingNode().readRows("h"));
+    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
+    assertThat(cluster.readRows("incomplete_h")).hasSize(100);
   }
 
   @Test
