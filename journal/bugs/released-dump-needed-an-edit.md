@@ -18,6 +18,6 @@ An undo skips and reports a row that fails a check now. Restoring it would break
 
 **Cost.** A few catalog queries, and one scan for each affected check. In a dump of 0.4.0, damage that violates only such a check gives `NOT VALID` and a report.
 
-**Limits.** A row is still refused if a generated column's own expression now raises an error, since the dump lacks the value.
+**Limits.** A row was still refused if a generated column's own expression now raises an error. That was [fixed later](generated-oid-stopped-a-restore.md).
 
 **Test.** `ReleasedDumpTest`, with a dump that 0.4.0 wrote.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.cli.client.SqlSession;
-import io.kindb.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -150,13 +149,33 @@ class ReleasedDumpTest {
   }
 
   @Test
-  @ExpectedFailure("the dump lacks the generated value, and its expression now refuses the input")
   void restoresARowWhoseGeneratedColumnNowRaisesAnError() throws Exception {
     String dump =
         readDumpWithValidPairs()
             .replace("  day text,", "  day text, code oid GENERATED ALWAYS AS (n::oid) STORED,");
+    String codesQuery = "SELECT string_agg(code::text, ' ' ORDER BY id) FROM alerts";
 
     assertThat(restoreDump(dump).exitStatus()).isZero();
+
+    assertThat(queryValue(codesQuery)).isEqualTo("4294967295 1");
+    assertThatThrownBy(() -> session.execute("UPDATE alerts SET n = -2 WHERE id = 2"))
+        .hasMessageContaining("oid out of range");
+    String newDump = createDump();
+    dropObjects();
+    assertThat(restoreDump(newDump).exitStatus()).isZero();
+    assertThat(queryValue(codesQuery)).isEqualTo("4294967295 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"off, -1", "on, -2147483649", "on, 4294967296"})
+  void refusesAGeneratedOidThatNoDumpHas(String loadingSetting, long number) throws Exception {
+    session.execute("CREATE TABLE t (n bigint, code oid GENERATED ALWAYS AS (n) STORED)");
+
+    try (var loader = new SqlSession(cluster.connect(0))) {
+      loader.execute("SET kindb.copy_oversized_rows = " + loadingSetting);
+      assertThatThrownBy(() -> loader.execute("INSERT INTO t VALUES (%d)".formatted(number)))
+          .hasMessageContaining("oid out of range");
+    }
   }
 
   private static String readDump() throws IOException {

@@ -21,7 +21,7 @@ public final class DumpMarkers {
 
   private DumpMarkers() {}
 
-  static boolean isLoadingDump(EvaluationContext context) {
+  public static boolean isLoadingDump(EvaluationContext context) {
     return "on".equals(context.findSetting(LOADING_SETTING));
   }
 

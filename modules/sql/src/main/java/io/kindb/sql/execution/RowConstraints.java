@@ -3,9 +3,12 @@ package io.kindb.sql.execution;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundGeneration;
+import io.kindb.sql.expression.ImmutableExpressions;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowErrors;
@@ -49,7 +52,7 @@ public record RowConstraints(
       table
           .getGeneratedValues()
           .fillValues(
-              values, function -> ((BoundGeneration) function).value().evaluate(values, frame));
+              values, function -> evaluateGeneration((BoundGeneration) function, values, frame));
     }
     List<Column> columns = table.getTable().columns();
     for (int columnId = 0; columnId < values.length; columnId++) {
@@ -79,6 +82,23 @@ public record RowConstraints(
           }
         });
     return validateRow(frame, table.getGeneratedValues().clearValues(values));
+  }
+
+  /**
+   * A dump omits generated values. Its rows can have one that release 0.4.0 computed by casting a
+   * negative {@code bigint} to {@code oid}, so they get that value again.
+   */
+  private static @Nullable Object evaluateGeneration(
+      BoundGeneration generation, @Nullable Object[] values, Frame frame) {
+    try {
+      return generation.value().evaluate(values, frame);
+    } catch (SqlException error) {
+      if (error.getSqlState() != SqlState.NUMERIC_VALUE_OUT_OF_RANGE
+          || !DumpMarkers.isLoadingDump(frame)) {
+        throw error;
+      }
+      return ImmutableExpressions.wrapOidCasts(generation.value()).evaluate(values, frame);
+    }
   }
 
   private @Nullable Object evaluateCheck(Check check, @Nullable Object[] values, Frame frame) {
