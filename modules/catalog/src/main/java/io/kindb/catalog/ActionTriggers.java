@@ -21,7 +21,17 @@ public final class ActionTriggers {
   /** Timestamps count from the year 2000. */
   private static final long EPOCH_MICROS = 946_684_800_000_000L;
 
-  private record Change(TableSchema table, boolean isDelete, Set<Integer> columnIds) {}
+  /** A delete of rows of {@code table}, or an update of their {@code columnIds}. */
+  public record Change(TableSchema table, boolean isDelete, Set<Integer> columnIds) {
+    /** Returns whether it may remove a key that {@code edge} references. */
+    public boolean mayRemoveKey(Edge edge) {
+      return isDelete
+          || (!columnIds.isEmpty()
+              && !Collections.disjoint(
+                  edge.getForeignKey().parentColumnIds(),
+                  Trigger.listUpdatedColumnIds(table.getTable(), columnIds)));
+    }
+  }
 
   private ActionTriggers() {}
 
@@ -89,6 +99,22 @@ public final class ActionTriggers {
     return tableIds;
   }
 
+  /** Returns the changes that the actions of {@code root} may make, at any depth. */
+  public static List<Change> listEffects(Change root) {
+    var effects = new ArrayList<Change>();
+    var seenEffects = new HashSet<Change>();
+    for (int index = -1; index < effects.size(); index++) {
+      Change cause = index < 0 ? root : effects.get(index);
+      for (Edge edge : cause.table.getChildEdges()) {
+        Change effect = findEffect(cause, edge);
+        if (effect != null && seenEffects.add(effect)) {
+          effects.add(effect);
+        }
+      }
+    }
+    return effects;
+  }
+
   /** Returns whether a trigger may change the constrained columns that an action has written. */
   public static boolean mayRepairRows(Table table) {
     return table.triggers().stream()
@@ -135,15 +161,12 @@ public final class ActionTriggers {
     }
     return (key.onUpdate() == ReferentialAction.CASCADE
                 || key.onUpdate() == ReferentialAction.SET_NULL)
-            && !cause.columnIds.isEmpty()
-            && !Collections.disjoint(
-                key.parentColumnIds(),
-                Trigger.listUpdatedColumnIds(cause.table.getTable(), cause.columnIds))
+            && cause.mayRemoveKey(edge)
         ? new Change(edge.getChild(), false, Set.copyOf(key.childColumnIds()))
         : null;
   }
 
-  private static Stream<Trigger> streamTriggers(Change change) {
+  public static Stream<Trigger> streamTriggers(Change change) {
     return Trigger.selectTriggers(
         change.table.getTable(),
         change.isDelete ? Trigger.Event.DELETE : Trigger.Event.UPDATE,

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers of cascaded rows that PostgreSQL fires before those rows' own foreign keys. */
@@ -33,29 +34,73 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
     client.query(
         "CREATE TRIGGER \"Detach\" AFTER DELETE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
 
-    assertThat(client.awaitResult("DELETE FROM tasks WHERE id = 1").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    assertRefusedWithoutEffect("DELETE FROM tasks WHERE id = 1", "tasks", "comments");
+  }
 
-    assertThat(client.query("SELECT count(*) FROM comments")).containsExactly(List.of(1L));
+  @ParameterizedTest
+  @CsvSource({
+    "CASCADE, CASCADE, move_cards BEFORE",
+    "CASCADE, SET NULL, move_cards BEFORE",
+    "CASCADE, NO ACTION, move_cards BEFORE",
+    "CASCADE, RESTRICT, \"Move\" AFTER",
+    "SET NULL, CASCADE, move_cards BEFORE",
+    "SET NULL, NO ACTION, \"Move\" AFTER"
+  })
+  void triggerOfARekeyedRowThatMovesItsChildrenIsRefused(
+      String boardAction, String cardAction, String trigger) {
+    createBoards(
+        boardAction,
+        cardAction,
+        trigger,
+        "UPDATE cards SET team_id = 3 WHERE team_id = OLD.team_id");
+
+    assertRefusedWithoutEffect("UPDATE teams SET id = 5 WHERE id = 1", "teams", "boards", "cards");
   }
 
   @Test
-  @ExpectedFailure("the triggers of a row that ON UPDATE CASCADE changes follow all actions")
-  void beforeTriggerOfARekeyedRowMovesItsChildrenOrIsRefused() {
+  void beforeTriggerOfARekeyedRowThatUsesOnlyUnaffectedTablesRuns() {
+    createBoards(
+        "CASCADE",
+        "CASCADE",
+        "count_lists BEFORE",
+        "NEW.size := (SELECT count(*) FROM lists); INSERT INTO cards (team_id) VALUES (NULL)");
+
+    client.query("UPDATE teams SET id = 5 WHERE id = 1");
+
+    assertThat(client.query("SELECT size FROM boards WHERE team_id = 5"))
+        .containsExactly(List.of(1L));
+    assertThat(client.query("SELECT count(*), sum(team_id) FROM cards"))
+        .containsExactly(List.of(2L, 5L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"teams", "owners"})
+  void beforeTriggerOfANulledAndDeletedRowThatMovesItsChildrenIsRefused(String ownerTable) {
     client.query(
         """
         CREATE TABLE teams (id int PRIMARY KEY);
-        CREATE TABLE boards (id int PRIMARY KEY, team_id int UNIQUE REFERENCES teams ON UPDATE CASCADE);
-        CREATE TABLE cards (team_id int REFERENCES boards (team_id) ON UPDATE CASCADE);
-        CREATE FUNCTION move_cards() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-          UPDATE cards SET team_id = 3 WHERE team_id = OLD.team_id; RETURN NEW; END $$;
-        CREATE TRIGGER move_cards BEFORE UPDATE ON boards FOR EACH ROW EXECUTE FUNCTION move_cards()""");
+        CREATE TABLE owners (id int PRIMARY KEY REFERENCES teams ON DELETE CASCADE);
+        INSERT INTO teams VALUES (1); INSERT INTO owners VALUES (1)""");
+    client.query("ALTER TABLE tasks ADD team_id int DEFAULT 1 REFERENCES teams ON DELETE SET NULL");
     client.query(
-        "INSERT INTO teams VALUES (1), (3); INSERT INTO boards VALUES (1, 1), (3, 3); INSERT INTO cards VALUES (1)");
+        "ALTER TABLE tasks ADD owner_id int DEFAULT 1 REFERENCES %s ON DELETE CASCADE"
+            .formatted(ownerTable));
+    client.query(
+        "ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks ON DELETE CASCADE");
+    client.query(
+        "CREATE TRIGGER detach BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
 
-    boolean isRefused = client.awaitResult("UPDATE teams SET id = 5 WHERE id = 1").error() != null;
+    assertRefusedWithoutEffect("DELETE FROM teams", "teams", "tasks", "comments");
+  }
 
-    assertThat(client.query("TABLE cards")).containsExactly(List.of(isRefused ? 1L : 3L));
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM owners", "INSERT INTO tasks VALUES (1)"})
+  void earlyTriggerThatReachesADescendantThroughAKeyIsRefused(String body) {
+    client.query("CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1)");
+    client.query("ALTER TABLE tasks ADD owner_id int DEFAULT 1 REFERENCES owners");
+    createProjectTrigger(body);
+
+    assertRefusedWithoutEffect("DELETE FROM teams", "owners", "tasks");
   }
 
   @Test
@@ -64,8 +109,7 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
     client.query(
         "CREATE TRIGGER detach BEFORE DELETE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
 
-    assertThat(client.awaitResult("DELETE FROM tasks WHERE id = 1").getSqlState())
-        .isNotEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    assertRefusedWithoutEffect("DELETE FROM tasks WHERE id = 1", "tasks", "comments");
   }
 
   @ParameterizedTest
@@ -143,6 +187,38 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
     client.query("DELETE FROM projects");
 
     assertThat(client.query("SELECT sum(id) FROM audit")).containsExactly(List.of(1L));
+  }
+
+  private void assertRefusedWithoutEffect(String statement, String... tableNames) {
+    List<?> expected = readTables(tableNames);
+
+    assertThat(client.awaitResult(statement).getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+
+    assertThat(readTables(tableNames)).isEqualTo(expected);
+  }
+
+  private List<?> readTables(String... tableNames) {
+    return Stream.of(tableNames)
+        .map(name -> client.query("TABLE " + name + " ORDER BY 1"))
+        .toList();
+  }
+
+  private void createBoards(String boardAction, String cardAction, String trigger, String body) {
+    client.query(
+        """
+        CREATE TABLE teams (id int PRIMARY KEY);
+        CREATE TABLE boards (id int PRIMARY KEY, size int,
+          team_id int UNIQUE REFERENCES teams ON UPDATE %s);
+        CREATE TABLE cards (id serial PRIMARY KEY, team_id int REFERENCES boards (team_id) ON UPDATE %s);
+        CREATE TABLE lists (board_id int REFERENCES boards ON DELETE CASCADE);
+        CREATE FUNCTION change_board() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
+        CREATE TRIGGER %s UPDATE ON boards FOR EACH ROW EXECUTE FUNCTION change_board()"""
+            .formatted(boardAction, cardAction, body, trigger));
+    client.query(
+        """
+        INSERT INTO teams VALUES (1), (3); INSERT INTO boards VALUES (1, 0, 1), (3, 0, 3);
+        INSERT INTO cards (team_id) VALUES (1); INSERT INTO lists VALUES (1)""");
   }
 
   private void createProjectTrigger(String body) {

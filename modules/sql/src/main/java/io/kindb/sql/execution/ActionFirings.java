@@ -46,6 +46,9 @@ final class ActionFirings {
   /** The rows are compared by the identity of their arrays. */
   private final Map<Row, Correction> correctionsByRow = new LinkedHashMap<>();
 
+  /** The uncommitted versions of the rows that the actions delete in the end. */
+  private final Set<Row> deletedRows = new HashSet<>(0);
+
   private final Map<Integer, RowConstraints> constraintsByTableId = new HashMap<>();
 
   ActionFirings(Frame frame, StatementRoutines routines, RoutineRunner runner) {
@@ -56,9 +59,26 @@ final class ActionFirings {
 
   /** Fires the BEFORE triggers of {@code changes}, and queues the others. */
   Promise<Unit> fireTriggers(List<ActionChange> changes) {
-    return Batches.forEachSerially(
-            changes, change -> fireForChange(change).then(_ -> routines.recordFiring()))
+    List<ActionChange> reversedChanges = changes.reversed();
+    return frame
+        .forEachIndex(changes.size(), index -> recordDeletedRow(reversedChanges.get(index)))
+        .then(
+            _ ->
+                Batches.forEachSerially(
+                    changes, change -> fireForChange(change).then(_ -> routines.recordFiring())))
         .then(_ -> applyCorrections());
+  }
+
+  /** Must follow the calls for the later changes. */
+  private void recordDeletedRow(ActionChange change) {
+    // A committed row is no result of an earlier action.
+    if (change.oldRow().version() == 0 && isRowDeleted(change)) {
+      deletedRows.add(change.oldRow());
+    }
+  }
+
+  private boolean isRowDeleted(ActionChange change) {
+    return change.newRow() == null || deletedRows.contains(change.newRow());
   }
 
   private Promise<Unit> fireForChange(ActionChange change) {
@@ -109,7 +129,7 @@ final class ActionFirings {
         Trigger.selectTriggers(
             table.getTable(), Trigger.Event.UPDATE, Set.copyOf(update.assignedColumnIds()));
     var firing = new Firing(table, triggers, Trigger.Event.UPDATE, oldValues, newValues, Set.of());
-    return fireBefore(firing)
+    return fireBefore(firing, isRowDeleted(change))
         .then(
             result -> {
               assignedColumnIds.addAll(result.assignedColumnIds());
@@ -157,12 +177,15 @@ final class ActionFirings {
         Trigger.selectTriggers(table.getTable(), Trigger.Event.DELETE, Set.of());
     ActionTriggers.checkDeleteTriggers(frame.getCatalog(), table.getTable());
     var firing = new Firing(table, triggers, Trigger.Event.DELETE, oldValues, null, Set.of());
-    return fireBefore(firing).then(_ -> routines.queueAfter(firing));
+    return fireBefore(firing, /* isRowDeleted= */ true).then(_ -> routines.queueAfter(firing));
   }
 
-  private Promise<Firing> fireBefore(Firing firing) {
+  private Promise<Firing> fireBefore(Firing firing, boolean isRowDeleted) {
     return routines
-        .fireBefore(firing)
+        .fireBefore(
+            firing,
+            (change, trigger) ->
+                LateTriggerCheck.fireBeforeTrigger(frame, runner, change, trigger, isRowDeleted))
         .map(result -> result.orElseThrow(() -> createRefusal(firing.table(), "skips a row")));
   }
 

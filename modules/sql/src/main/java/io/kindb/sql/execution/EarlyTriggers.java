@@ -56,7 +56,7 @@ final class EarlyTriggers {
       return Selection.NONE;
     }
     List<Firing> parentFirings =
-        firings.stream().filter(EarlyTriggers::removesReferencedKey).toList();
+        firings.stream().filter(firing -> !listRemovedEdges(firing).isEmpty()).toList();
     if (firings.size() == 1
         || !mayUseTables(
             parentFirings,
@@ -105,13 +105,25 @@ final class EarlyTriggers {
     return tableIds == null || tableIds.contains(tableId);
   }
 
-  static boolean removesReferencedKey(Firing firing) {
+  /** Returns the edges whose referenced key the row loses. */
+  private static List<Edge> listRemovedEdges(Firing firing) {
     @Nullable Object[] oldValues = firing.oldValues();
     @Nullable Object[] newValues = firing.newValues();
-    return oldValues != null
-        && firing.table().getChildEdges().stream()
-            .flatMap(edge -> edge.getForeignKey().parentColumnIds().stream())
-            .anyMatch(id -> newValues == null || !Objects.deepEquals(oldValues[id], newValues[id]));
+    if (oldValues == null) {
+      return List.of();
+    }
+    return firing.table().getChildEdges().stream()
+        .filter(
+            edge ->
+                newValues == null
+                    || edge.getForeignKey().parentColumnIds().stream()
+                        .anyMatch(id -> !Objects.deepEquals(oldValues[id], newValues[id])))
+        .toList();
+  }
+
+  /** Returns the descendant tables below the keys that the row loses. */
+  static Set<Integer> listAffectedTableIds(Firing firing) {
+    return listDescendantTableIds(listRemovedEdges(firing));
   }
 
   /** Returns the descendants of {@code table}, and both ends of its foreign keys. */
@@ -125,13 +137,16 @@ final class EarlyTriggers {
   }
 
   static Set<Integer> listDescendantTableIds(TableSchema table) {
+    return listDescendantTableIds(table.getChildEdges());
+  }
+
+  private static Set<Integer> listDescendantTableIds(List<Edge> edges) {
     var tableIds = new HashSet<Integer>();
-    var remaining = new ArrayDeque<>(List.of(table));
+    var remaining = new ArrayDeque<>(edges);
     while (!remaining.isEmpty()) {
-      for (Edge edge : remaining.remove().getChildEdges()) {
-        if (tableIds.add(edge.getChild().getId())) {
-          remaining.add(edge.getChild());
-        }
+      TableSchema child = remaining.remove().getChild();
+      if (tableIds.add(child.getId())) {
+        remaining.addAll(child.getChildEdges());
       }
     }
     return tableIds;

@@ -1,8 +1,9 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.ActionTriggers;
+import io.kindb.catalog.ActionTriggers.Change;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Edge;
-import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlException.Field;
@@ -11,13 +12,13 @@ import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The triggers of a row that a referential action changes follow that row's own foreign keys. This
@@ -32,27 +33,52 @@ final class LateTriggerCheck {
     this.use = use;
   }
 
-  /**
-   * Fires an AFTER trigger that follows its row's foreign keys, and fails if it is early and has
-   * used a descendant table. The check follows the call, so that no handler catches its error.
-   */
-  static Promise<Unit> fireTrigger(
+  /** Fires an AFTER trigger that follows its row's foreign keys, and checks it if it is early. */
+  static Promise<Unit> fireAfterTrigger(
       Frame frame, RoutineRunner runner, Firing firing, Trigger trigger) {
-    Supplier<Promise<Unit>> call =
-        () -> runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE);
-    if (!EarlyTriggers.isEarly(trigger) || !EarlyTriggers.removesReferencedKey(firing)) {
-      return call.get();
+    Set<Integer> tableIds =
+        EarlyTriggers.isEarly(trigger) ? EarlyTriggers.listAffectedTableIds(firing) : Set.of();
+    return fireTrigger(frame, runner, firing, trigger, tableIds).map(_ -> Unit.VALUE);
+  }
+
+  /**
+   * Fires a BEFORE trigger of an action's row.
+   *
+   * @param isRowDeleted whether another action of the statement deletes the row, so that only the
+   *     trigger's own writes remain
+   */
+  static Promise<Optional<Firing>> fireBeforeTrigger(
+      Frame frame, RoutineRunner runner, Firing firing, Trigger trigger, boolean isRowDeleted) {
+    Routine routine = Routine.getRoutine(frame.getCatalog(), trigger.routineId());
+    Routine.Access access = runner.getUse().getEffects(routine).access();
+    Set<Integer> tableIds =
+        access == Routine.Access.NONE
+            ? Set.of()
+            : isRowDeleted && access == Routine.Access.EFFECTS
+                ? EarlyTriggers.listDescendantTableIds(firing.table())
+                : EarlyTriggers.listAffectedTableIds(firing);
+    return fireTrigger(frame, runner, firing, trigger, tableIds);
+  }
+
+  /**
+   * Fails if the trigger has used one of {@code tableIds}. The check follows the call, so that no
+   * handler catches its error.
+   */
+  private static Promise<Optional<Firing>> fireTrigger(
+      Frame frame, RoutineRunner runner, Firing firing, Trigger trigger, Set<Integer> tableIds) {
+    if (tableIds.isEmpty()) {
+      return runner.fireTrigger(frame, firing, trigger);
     }
     var usedTableIds = new HashSet<Integer>(0);
-    Function<Promise<Unit>, Promise<Unit>> checkOutcome =
+    UnaryOperator<Promise<Optional<Firing>>> checkOutcome =
         outcome ->
-            Collections.disjoint(usedTableIds, EarlyTriggers.listDescendantTableIds(firing.table()))
+            Collections.disjoint(usedTableIds, tableIds)
                 ? outcome
                 : Promise.failed(createRefusal(firing.table(), trigger));
     return runner
-        .runWithTableObserver(usedTableIds::add, call)
+        .runWithTableObserver(usedTableIds::add, () -> runner.fireTrigger(frame, firing, trigger))
         .handle(
-            _ -> checkOutcome.apply(Promise.done()),
+            result -> checkOutcome.apply(Promise.of(result)),
             failure ->
                 failure instanceof SqlException
                     ? checkOutcome.apply(Promise.failed(failure))
@@ -60,22 +86,20 @@ final class LateTriggerCheck {
   }
 
   /**
-   * Throws if a trigger of a row that a cascade from {@code root} deletes may remove the reference
+   * Throws if a trigger of a row that the actions of {@code root} change may remove the reference
    * of {@code violation}.
    */
-  void checkViolation(TableSchema root, SqlException violation) {
-    for (TableSchema table : listCascadedTables(root)) {
-      List<TableSchema> parents = listCascadedTables(table);
-      parents.add(table);
+  void checkViolation(Change root, SqlException violation) {
+    for (Change change : ActionTriggers.listEffects(root)) {
       List<Edge> violatedEdges =
-          parents.stream()
-              .flatMap(parent -> parent.getChildEdges().stream())
+          Stream.concat(Stream.of(change), ActionTriggers.listEffects(change).stream())
+              .flatMap(cause -> cause.table().getChildEdges().stream().filter(cause::mayRemoveKey))
               .filter(edge -> isViolatedKey(edge, violation))
               .toList();
-      for (Trigger trigger :
-          Trigger.selectTriggers(table.getTable(), Trigger.Event.DELETE, Set.of())) {
+      for (Trigger trigger : ActionTriggers.streamTriggers(change).toList()) {
         if (trigger.isBefore() || EarlyTriggers.isEarly(trigger)) {
-          violatedEdges.forEach(edge -> checkUnused(table, trigger, edge.getChild().getId()));
+          violatedEdges.forEach(
+              edge -> checkUnused(change.table(), trigger, edge.getChild().getId()));
         }
       }
     }
@@ -97,20 +121,6 @@ final class LateTriggerCheck {
             Field.HINT,
             "Change the rows of \"%s\" first, or use an AFTER trigger with a lower-case name."
                 .formatted(name));
-  }
-
-  /** The result has {@code root} only if a cycle of cascades leads back to it. */
-  private static List<TableSchema> listCascadedTables(TableSchema root) {
-    var tables = new ArrayList<TableSchema>();
-    for (int index = -1; index < tables.size(); index++) {
-      for (Edge edge : (index < 0 ? root : tables.get(index)).getChildEdges()) {
-        if (edge.getForeignKey().onDelete() == ReferentialAction.CASCADE
-            && !tables.contains(edge.getChild())) {
-          tables.add(edge.getChild());
-        }
-      }
-    }
-    return tables;
   }
 
   private static boolean isViolatedKey(Edge edge, SqlException violation) {

@@ -73,10 +73,10 @@ public interface RoutineRunner {
   Promise<Unit> runWithInsertBatch(Frame frame, Supplier<Promise<Unit>> firings);
 
   /**
-   * Runs {@code call}, which fires one AFTER trigger. {@code observer} gets the id of each table
-   * whose stored rows a statement of that trigger may use by name, also in nested calls.
+   * Runs {@code call}, which fires one trigger. {@code observer} gets the id of each table whose
+   * stored rows a statement of that trigger may use, also in nested calls.
    */
-  Promise<Unit> runWithTableObserver(IntConsumer observer, Supplier<Promise<Unit>> call);
+  <T> Promise<T> runWithTableObserver(IntConsumer observer, Supplier<Promise<T>> call);
 
   /** Yields whether the WHEN condition of {@code trigger}, which must have one, holds now. */
   Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger);

@@ -90,12 +90,8 @@ final class RowTriggers {
             table,
             null,
             frame.getTimeZone().normalized().equals(ZoneOffset.UTC));
-    triggers.routines.watchActions(triggeredTableIds);
-    if (!triggeredTableIds.isEmpty()) {
-      RoutineUse use = requireNonNull(frame.getExecution().getInvocation().routines()).getUse();
-      var check = new LateTriggerCheck(frame.getCatalog(), use);
-      frame.getNestedStatements().addViolationCheck(error -> check.checkViolation(table, error));
-    }
+    triggers.routines.watchActions(
+        new ActionTriggers.Change(table, /* isDelete= */ true, Set.of()), triggeredTableIds);
     return triggers.getTriggers(Trigger.Event.DELETE).isEmpty() ? null : triggers;
   }
 
@@ -219,6 +215,7 @@ final class RowTriggers {
         if (!Objects.deepEquals(oldValues[columnId], newValues[columnId])
             && changedKeyColumnIds.add(columnId)) {
           routines.watchActions(
+              new ActionTriggers.Change(table, /* isDelete= */ false, Set.of(columnId)),
               ActionTriggers.listTriggeredTableIds(
                   frame.getCatalog(), table, Set.of(columnId), false));
         }

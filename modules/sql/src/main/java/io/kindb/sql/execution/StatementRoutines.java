@@ -3,6 +3,7 @@ package io.kindb.sql.execution;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
+import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
@@ -44,6 +46,12 @@ final class StatementRoutines {
 
   /** Fires the BEFORE triggers of {@code firing}, and yields the change to write, if any. */
   Promise<Optional<Firing>> fireBefore(Firing firing) {
+    return fireBefore(firing, (change, trigger) -> runner.fireTrigger(frame, change, trigger));
+  }
+
+  /** As {@link #fireBefore(Firing)}, with {@code call} for each selected trigger. */
+  Promise<Optional<Firing>> fireBefore(
+      Firing firing, BiFunction<Firing, Trigger, Promise<Optional<Firing>>> call) {
     Promise<Optional<Firing>> result = Promise.of(Optional.of(firing));
     for (Trigger trigger : firing.triggers()) {
       if (trigger.isBefore()) {
@@ -52,18 +60,19 @@ final class StatementRoutines {
                 change ->
                     change.isEmpty()
                         ? Promise.of(change)
-                        : fireIfSelected(change.orElseThrow(), trigger));
+                        : fireIfSelected(change.orElseThrow(), trigger, call));
       }
     }
     return result;
   }
 
-  private Promise<Optional<Firing>> fireIfSelected(Firing firing, Trigger trigger) {
+  private Promise<Optional<Firing>> fireIfSelected(
+      Firing firing, Trigger trigger, BiFunction<Firing, Trigger, Promise<Optional<Firing>>> call) {
     return testCondition(firing, trigger)
         .then(
             holds ->
                 holds
-                    ? runSerially(() -> runner.fireTrigger(frame, firing, trigger))
+                    ? runSerially(() -> call.apply(firing, trigger))
                     : Promise.of(Optional.of(firing)));
   }
 
@@ -108,11 +117,13 @@ final class StatementRoutines {
   }
 
   /**
-   * Fires the triggers of {@code tableIds} for the rows that the statement's referential actions
-   * change.
+   * Fires the triggers of {@code tableIds} for the rows that the referential actions of {@code
+   * cause} change.
    */
-  void watchActions(Set<Integer> tableIds) {
+  void watchActions(ActionTriggers.Change cause, Set<Integer> tableIds) {
     if (!tableIds.isEmpty()) {
+      var check = new LateTriggerCheck(frame.getCatalog(), runner.getUse());
+      frame.getNestedStatements().addViolationCheck(error -> check.checkViolation(cause, error));
       frame.getNestedStatements().watchActions(tableIds);
       watchesActions = true;
     }
@@ -177,7 +188,7 @@ final class StatementRoutines {
   private Promise<Unit> fireAfter(Firing firing, WriteProjection projection) {
     return Batches.forEachSerially(
             runner.deferTriggers(frame, firing),
-            trigger -> LateTriggerCheck.fireTrigger(frame, runner, firing, trigger))
+            trigger -> LateTriggerCheck.fireAfterTrigger(frame, runner, firing, trigger))
         .then(
             _ -> {
               projection.recordFiring(firing);

@@ -108,7 +108,16 @@ final class FunctionHost extends RoutineHost {
       throw SqlException.createUnsupported(
           "a write that a non-volatile function reaches through EXECUTE");
     }
-    caller.recordTableUse(plan);
+    return caller.observeTableUse(plan, () -> runOrBatchPlan(statement, variables, bound, request));
+  }
+
+  private Promise<Result> runOrBatchPlan(
+      EmbeddedStatement statement,
+      VariableScope variables,
+      EmbeddedStatement.BoundPlan bound,
+      RowRequest request) {
+    BatchMembership member = membership;
+    Plan plan = bound.plan();
     if (member == null || InsertBatch.isIndependent(plan)) {
       return runBoundPlan(statement, variables, bound, request);
     }
