@@ -66,3 +66,24 @@ An independent model tester ran that on four real nodes with one replica. Three 
 
 The first row takes a majority's loss of synced data, stale images, and clients before step 4 of the recovery. The last takes that loss and a failure of all nodes within a second of the rewrite.
 Its source rows are deleted and the definition of their copies is lost, so only a synced image can prevent it. That was [added later](rewrite-deleted-its-source-before-any-image-was-saved.md).
+
+## Review of that argument
+
+Another model developer reviewed it after adding the saved image, to see whether that rule frees the writes. It does not, and the claim holds.
+
+**The two tests cannot both pass.** Each restores the reachable stores from a copy and replaces only `control/image`, with one that was saved 3 s after the index build. A proof of freshness in another file would be rolled back in both, and one in the image would be present in both.
+So the writes can be freed only by declaring that an image is never older than the partitions' last change, and by dropping the test of that case. Files that were copied one after another would then lose acknowledged writes, where they now give 40001.
+
+**The escape above is too weak.** Even with current images, these obstacles remain:
+
+| Proposal | Obstacle |
+|---|---|
+| Rely on the image that a job saves before it deletes data | Only the metadata leader has it: directly after a simulated rewrite, one of four image files had changed. That node can be the absent one. A majority of the voters would have to save it, and to answer after the failure |
+| Undo the lost changes if the images show that none has rewritten or dropped anything | P's rows can depend on any change. In the simulator, undoing `ADD COLUMN` without P dropped a value that P had acknowledged, and the wait keeps it. After undoing only an index, every table of P gave 55000 too. So each version would have to be saved before its rollout, not only those that delete data |
+| Adopt the newest image | If no partition has the changes, a clean undo becomes a repair, which loses the rows of a rewrite with a volatile key. Since nodes start one by one, a timeout would do that to ordinary recoveries |
+| Keep the decision open, and accept writes to the tables that the log and the image define alike | Safe if a majority saves every version. Not built: one write of an image with 1,000 tables cost 7 to 28 ms, and would be added to each version of all DDL. Commits and cascades would also need a path past a fence that has not installed their version |
+
+**One point is overstated.** The wait is no guarantee against stale images, since an image that is as old as the log admits writes. It protects only the cases in which the cluster has evidence of a loss.
+That is still a reason to keep it: the operator can start the node or decommission it, and a lost write cannot be taken back.
+
+**Test.** `LostBackfillTest.pendingAdoptionKeepsAColumnThatOnlyTheUnavailablePartitionHas` guards against the second proposal.

@@ -365,6 +365,29 @@ class LostBackfillTest {
         .containsExactly(2);
   }
 
+  /** The images are current, and no lost change has rewritten a table or deleted data. */
+  @Test
+  void pendingAdoptionKeepsAColumnThatOnlyTheUnavailablePartitionHas() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode absentNode = findNonVoter(cluster);
+    List<TestNode> damagedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(absentNode)).toList();
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    long key = cluster.findKey(absentNode::isLeader);
+    cluster.changeSchema(editor -> editor.addColumn("h", "c"));
+    cluster.await(absentNode.updateRow("h", key, 3, -7L));
+    restartWithTruncatedLogs(cluster, damagedNodes, copies);
+    absentNode.machine.kill();
+    cluster.simulation.runFor(60_000);
+
+    cluster.restartNode(findStoppedNode(cluster));
+    cluster.simulation.runFor(15_000);
+
+    assertThat(cluster.readRows("h"))
+        .hasSize(100)
+        .anySatisfy(row -> assertThat(row.values()).contains(-7L));
+  }
+
   /** All nodes fail as the source rows are deleted, or after the statement has succeeded. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
