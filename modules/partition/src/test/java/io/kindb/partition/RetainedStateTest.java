@@ -196,6 +196,27 @@ class RetainedStateTest extends PartitionTestBase {
         .isInstanceOf(PartitionResponse.Rows.class);
   }
 
+  /** The before-images are evicted, although they are far below the limit of a handover. */
+  @Test
+  @ExpectedFailure("only a removed range postpones a transfer, and no retained state follows it")
+  void evictedVersionsEndNoSnapshotAtATransfer() {
+    long timestamp = closeBarrier(openBarrier());
+    for (int round = 1; round <= 12; round++) {
+      commitPrepared(mergePrepares(1_000, id -> updateRow(ALONE, createChild(id, 1))));
+    }
+    if (partition.admitTransfer()) {
+      partition.beginTransfer();
+      partition.finishTransfer();
+      partition.applyLog();
+    }
+
+    assertThat(partition.call(new PartitionRequest.Pin(PIN_ID, timestamp)))
+        .isInstanceOf(PartitionResponse.Pinned.class);
+    List<byte[]> keys = List.of(createChild(0, 1).key());
+    assertThat(partition.call(new PartitionRequest.GetRows(TAG, PINNED, keys)))
+        .isInstanceOf(PartitionResponse.Rows.class);
+  }
+
   @Test
   void transferAwaitsThePinOfARetainedRange() {
     long timestamp = closeBarrier(openBarrier());
