@@ -27,6 +27,9 @@ public sealed interface BackupRequest {
   sealed interface Task extends BackupRequest {
     /** Returns a random number that identifies the repetitions. */
     long taskId();
+
+    /** Returns the URL of the backup that the task reads or writes. */
+    String url();
   }
 
   /**
@@ -86,7 +89,12 @@ public sealed interface BackupRequest {
   /** Copies a partition. Yields {@code Uploaded}, or {@code NotLeader}. */
   @Tag(10)
   record UploadBase(long taskId, Destination destination, long baseId, int partitionId)
-      implements Task {}
+      implements Task {
+    @Override
+    public String url() {
+      return destination.url();
+    }
+  }
 
   /** Archives the entries of a range of partitions. Yields {@code Uploaded}, or {@code LogLost}. */
   @Tag(11)
@@ -96,7 +104,12 @@ public sealed interface BackupRequest {
       LogInterval interval,
       int firstPartitionId,
       int lastPartitionId)
-      implements Task {}
+      implements Task {
+    @Override
+    public String url() {
+      return destination.url();
+    }
+  }
 
   /**
    * Forms a cluster as {@code kindb init} does, with the state at {@code point}. Yields {@code

@@ -13,7 +13,10 @@ public final class TaskTable {
   private static final long POLL_MILLIS = 1_000;
   private static final long RESULT_RETENTION_MILLIS = 30_000;
 
-  /** A destination that hangs must not occupy all worker threads, which also sync the WAL. */
+  /**
+   * A destination that hangs must not occupy all worker threads, which also sync the WAL. Its tasks
+   * may never end, so each URL has its own limits.
+   */
   private static final int MAX_RUNNING_COUNT = 8;
 
   /** Leaves room for the log, however many of the coordinator's copies meet at this node. */
@@ -26,7 +29,7 @@ public final class TaskTable {
 
   private final EventLoop loop;
   private final Map<Long, Promise<BackupResponse>> resultsByTaskId = new HashMap<>();
-  private int runningCount;
+  private final Map<String, Integer> runningCountsByUrl = new HashMap<>();
 
   public TaskTable(EventLoop loop) {
     this.loop = loop;
@@ -68,14 +71,14 @@ public final class TaskTable {
     long taskId = task.taskId();
     Promise<BackupResponse> result = resultsByTaskId.get(taskId);
     if (result == null) {
-      if (runningCount
+      if (runningCountsByUrl.getOrDefault(task.url(), 0)
           >= (task instanceof BackupRequest.UploadBase
               ? MAX_BASE_UPLOAD_COUNT
               : MAX_RUNNING_COUNT)) {
         return loop.sleep(BUSY_DELAY_MILLIS).map(_ -> new BackupResponse.Pending());
       }
-      runningCount++;
-      result = Promise.start(work).andFinally(() -> finishTask(taskId));
+      runningCountsByUrl.merge(task.url(), 1, Integer::sum);
+      result = Promise.start(work).andFinally(() -> finishTask(task));
       resultsByTaskId.put(taskId, result);
     }
     return awaitResult(result);
@@ -94,8 +97,8 @@ public final class TaskTable {
     return response;
   }
 
-  private void finishTask(long taskId) {
-    runningCount--;
-    loop.schedule(RESULT_RETENTION_MILLIS, () -> resultsByTaskId.remove(taskId));
+  private void finishTask(BackupRequest.Task task) {
+    runningCountsByUrl.computeIfPresent(task.url(), (_, count) -> count == 1 ? null : count - 1);
+    loop.schedule(RESULT_RETENTION_MILLIS, () -> resultsByTaskId.remove(task.taskId()));
   }
 }
