@@ -189,9 +189,14 @@ final class BackupCommand {
         if (status.url() == null) {
           throw new CommandException("the cluster has no backup");
         }
-        status = awaitStop(client, status, hasOptions);
+        if (status.isRunning() && !hasOptions) {
+          printProgress(
+              "Waiting without a timeout: a stop can be cancelled only once every node runs this release. 'kindb status' shows any delay.");
+        }
+        status =
+            awaitStop(command -> sendCommand(client, command), status, hasOptions, DELAY_TIMEOUT);
         String problem = status.problem();
-        if (status.isRunning() && hasOptions) {
+        if (status.isRunning()) {
           status =
               sendCommand(
                   client,
@@ -208,22 +213,32 @@ final class BackupCommand {
       }
     }
 
-    /** Returns the last status, which is that of a running backup after the timeout. */
-    private BackupResponse.Status awaitStop(
-        AdminClient client, BackupResponse.Status firstStatus, boolean hasOptions)
+    interface CommandSender {
+      BackupResponse.Status sendCommand(BackupRequest.Command command) throws InterruptedException;
+    }
+
+    /**
+     * Returns the last status, which is that of a running backup after {@code timeout}. That needs
+     * {@code hasOptions}: a stop that is not cancelled would end the backup after its command has
+     * failed.
+     */
+    BackupResponse.Status awaitStop(
+        CommandSender sender,
+        BackupResponse.Status firstStatus,
+        boolean hasOptions,
+        Duration timeout)
         throws InterruptedException {
       BackupResponse.Status status = firstStatus;
       for (long progressNanos = System.nanoTime(); status.isRunning(); ) {
         if (!isDelayed(status) && !isForced) {
           progressNanos = System.nanoTime();
-        } else if (System.nanoTime() - progressNanos > DELAY_TIMEOUT.toNanos()) {
+        } else if (hasOptions && System.nanoTime() - progressNanos >= timeout.toNanos()) {
           break;
         }
         Thread.sleep(POLL_INTERVAL_MILLIS);
         // Another command may have cancelled the stop.
         status =
-            sendCommand(
-                client,
+            sender.sendCommand(
                 hasOptions && !status.isStopping()
                     ? new BackupRequest.Stop()
                     : new BackupRequest.GetStatus());
