@@ -84,6 +84,9 @@ public interface Disk {
 
   void syncDirectory(String directory);
 
+  /** Makes the whole data directory durable, including what other programs have written there. */
+  void syncAllFiles();
+
   /**
    * Returns the content of a volatile file, or null if it is absent. Such a file is in the
    * machine's memory, outside the data directory. It may disappear at any time, and does at a

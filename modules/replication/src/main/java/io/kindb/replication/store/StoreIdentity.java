@@ -228,6 +228,8 @@ public final class StoreIdentity {
           ? StoreTrust.UNPROVEN
           : StoreTrust.PROVEN;
     }
+    // A copying tool leaves its files in the page cache, and new writes will depend on them.
+    disk.syncAllFiles();
     disk.replaceFile(RESTORE_FILE, new byte[0]);
     if (isAssumedComplete(disk)) {
       LOGGER.warn(

@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.netty.FileSystemDisk;
+import io.kindb.simulator.runtime.SimulatedNode;
+import io.kindb.simulator.runtime.Simulation;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The detection of restores, on the real file system. */
 class StoreIdentityTest {
@@ -103,6 +107,29 @@ class StoreIdentityTest {
     assertThat(recordBoot().getFileTrust()).isEqualTo(PROVEN);
     overwriteChangedFiles(copy);
     assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unsyncedCopySurvivesAPowerLossAfterItsBoot(boolean isAssumedComplete) {
+    SimulatedNode node = new Simulation(1).addNode(1);
+    StoreIdentity.readOrCreateSalt(node.getDisk(), random);
+    StoreIdentity.recordBoot(node.getDisk(), random, 0, ClusterVersion.LATEST);
+    node.restoreDisk(node.copyDisk());
+    Disk copy = node.getDisk();
+    var content = new byte[100];
+    random.nextBytes(content);
+    List<String> names = List.of("format", "control/identity", "snapshots/1", "storage/1.sst");
+    names.forEach(name -> copy.openFile(name).write(0, content, 0, content.length));
+    if (isAssumedComplete) {
+      copy.replaceFile("assume-complete", new byte[0]);
+    }
+
+    StoreIdentity.recordBoot(copy, random, 0, ClusterVersion.LATEST);
+    node.start();
+    node.crash();
+
+    assertThat(names).allSatisfy(name -> assertThat(copy.readFile(name)).isEqualTo(content));
   }
 
   private void writeHistoryOfVersion1() throws IOException {

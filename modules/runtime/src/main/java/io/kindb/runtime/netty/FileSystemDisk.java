@@ -1,9 +1,11 @@
 package io.kindb.runtime.netty;
 
+import static java.nio.file.FileVisitOption.FOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.runtime.Disk;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -264,6 +267,16 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void syncAllFiles() {
+    try {
+      Files.walkFileTree(root, Set.of(FOLLOW_LINKS), Integer.MAX_VALUE, new SyncVisitor());
+      SyncVisitor.syncIfAccessible(requireNonNullElse(root.toRealPath().getParent(), root));
+    } catch (IOException exception) {
+      throw createFailure("sync", root, exception);
+    }
+  }
+
+  @Override
   public byte @Nullable [] readVolatileFile(String name) {
     return volatileDirectory.readFile(name);
   }
@@ -309,7 +322,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static void syncMetadata(@Nullable Path directory) throws IOException {
+  static void syncMetadata(@Nullable Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(requireNonNull(directory), READ)) {
       channel.force(true);
     }

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.Disk;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileSystemDiskTest {
@@ -39,6 +44,38 @@ class FileSystemDiskTest {
       assertThatThrownBy(() -> FileSystemDisk.open(directory))
           .hasMessageContaining("another node is using it");
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void syncOfAllFilesKeepsTheLockAndSkipsBrokenLinks() throws Exception {
+    try (FileSystemDisk disk = FileSystemDisk.open(directory)) {
+      disk.replaceFile("log/1", new byte[] {1});
+      Files.createSymbolicLink(directory.resolve("dangling"), directory.resolve("absent"));
+      Files.createSymbolicLink(directory.resolve("log/cycle"), directory);
+
+      disk.syncAllFiles();
+
+      Path lockFile = directory.resolve(FileSystemDisk.LOCK_FILE_NAME).toRealPath();
+      assertThat(readDescriptorInfo(lockFile)).contains("POSIX");
+    }
+  }
+
+  /** Returns the kernel's description of the descriptors of {@code file}, with their locks. */
+  private static String readDescriptorInfo(Path file) throws IOException {
+    var info = new StringBuilder();
+    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          if (Files.readSymbolicLink(descriptor).equals(file)) {
+            info.append(Files.readString(Path.of("/proc/self/fdinfo/" + descriptor.getFileName())));
+          }
+        } catch (NoSuchFileException _) {
+          // Another thread has closed the descriptor.
+        }
+      }
+    }
+    return info.toString();
   }
 
   @Test

@@ -150,6 +150,13 @@ final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void syncAllFiles() {
+    countOperation();
+    filesByName.values().forEach(SimulatedFile::markSynced);
+    syncedNamesByName.clear();
+  }
+
+  @Override
   public byte @Nullable [] readVolatileFile(String name) {
     return volatileFiles.get(name);
   }

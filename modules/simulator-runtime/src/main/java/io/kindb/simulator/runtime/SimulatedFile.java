@@ -94,7 +94,7 @@ final class SimulatedFile implements Disk.DiskFile {
     size = Math.max(size, write.position() + end);
   }
 
-  private void markSynced() {
+  void markSynced() {
     unsyncedWrites.clear();
     syncedSize = size;
   }
