@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester. No release has the bug.
 
-**How it showed.** A PostgreSQL subscriber's workers restarted while a copied table caught up, beside a cascade and a reused key. The table got two inserts twice. A second script got one insert twice when only the apply worker restarted, within the last part of a joined transaction.
+**How it showed.** A PostgreSQL subscriber's workers restarted while a copied table caught up, beside a cascade and a reused key. The table got two inserts twice. A second script got one insert twice when only the apply worker restarted, within the last part of a joined transaction. That script depends on the socket buffers: it failed only once the subscriber paused 50 rows before the commit, and not 1,000.
 
 **Cause.** A table's catch-up ends at some LSN, and the apply worker then applies every transaction of the main slot that commits at or above it. A joined transaction has the commit LSN of its last member, so a catch-up must not end after some of its members. Two LSNs could be there:
 

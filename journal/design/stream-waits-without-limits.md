@@ -11,6 +11,7 @@ The rejected options were reasoned about, and not built.
 | The size of the sort | The same algorithm on lists in a temporary file | A limit that follows the node's memory, with 54000: at about 100 bytes for each change, a node of 1 GB would refuse a workspace of a few million rows |
 | Which transactions are joined | Only those that a reference links. The others wait, and are sent as they are | All until no tombstone is left, as before. Tombstones outlast their cascade by 200 ms, so steady traffic would extend one wait forever, now that no limit ends it |
 | A rename between two writes | The last names for both. The subscriber stops once, at the new name, as it does with PostgreSQL | Two commits: a client can write a doomed row after the rename, which the first commit would need. Both names: no subscriber has both. DDL that waits for all cascades: it misses those that begin meanwhile, unless it blocks every delete |
+| A table that is written only before its rename | Its old names, so a subscriber must split a migration that renames two tables | The names at the range's end for all tables: if a later migration exchanges two names, a subscriber that has not run it would silently write the wrong table. Finding the right version needs every catalog of the range in memory |
 | A rewrite that converts values | 0A000 | Both types: after `USING price / 100.0` the subscriber converts its column, and would silently take the earlier cents for dollars |
 | A way past that error | The consumer connects with the existing `kindb.stream_order=commit` | Invalidating the slot, which costs a new copy |
 | A slot's creation | The stream ignores it. Only a table's copy depends on where its snapshot is, so its creation decodes the other slots' logs, and fails with 40001 within a range | An error in the main slot: it would be permanent, while a subscriber repeats a copy by itself |

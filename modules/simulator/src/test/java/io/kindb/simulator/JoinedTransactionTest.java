@@ -163,6 +163,31 @@ class JoinedTransactionTest extends SlotTestBase {
   }
 
   @Test
+  void rewriteIsSentDuringALargeCascadeWhoseReleasedRowsHaveNoChildren() {
+    beginLargeCascade(/* labelId= */ "NULL");
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+    connection.query("ALTER TABLE notes ALTER price TYPE numeric USING price / 100.0");
+    connection.query("INSERT INTO notes VALUES (6, 60)");
+    assertThat(connection.query("TABLE kindb.cascades")).isNotEmpty();
+    finishCascade();
+
+    assertThat(readTransactions(1, openSlot(1)))
+        .containsSubsequence(List.of("INSERT notes 5"), List.of("INSERT notes 6"));
+  }
+
+  @Test
+  void childrenPrecedeReleasedRowsWhoseKeysExceedTheLimit() {
+    beginLargeCascade(/* labelId= */ "i * 100");
+    finishCascade();
+
+    List<String> changes = readChanges(1, openSlot(1));
+    for (int id = 100; id <= 13_000; id += 100) {
+      assertThat(changes.indexOf("DELETE comments " + id))
+          .isBetween(0, changes.indexOf("DELETE labels " + id));
+    }
+  }
+
+  @Test
   void transactionsAreNotJoinedIfOnlyTheTombstonesOfACascadeRemain() {
     connection.query("BEGIN; DELETE FROM projects; COMMIT");
     connection.query("UPDATE users SET id = 4");
@@ -298,10 +323,7 @@ class JoinedTransactionTest extends SlotTestBase {
 
   @Test
   void childrenPrecedeAnUpdatedKeyAcross700000Writes() {
-    cluster.killNode(1);
-    cluster.getMachine(1).setMemoryBudgetBytes(256 << 20);
-    cluster.startNode(1);
-    cluster.waitUntilReady();
+    enlargeConsumerNode();
     connection.query(
         "CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events SELECT generate_series(1, 7000)");
     beginCascadeAndUpdateKey();
@@ -426,6 +448,40 @@ class JoinedTransactionTest extends SlotTestBase {
     simulation.runFor(280);
     connection.query("BEGIN; DELETE FROM projects; COMMIT");
     simulation.await(renaming).requireSuccess();
+  }
+
+  /**
+   * Deletes more labels than a stream can delay, or track by their keys. The cascade reaches the comments
+   * only after a chain of tasks. They reference the expression {@code labelId}.
+   */
+  private void beginLargeCascade(String labelId) {
+    enlargeConsumerNode();
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY,
+          project_id int REFERENCES projects ON DELETE CASCADE, body text);
+        ALTER TABLE tasks ADD parent_id int REFERENCES tasks ON DELETE CASCADE;
+        ALTER TABLE comments ADD label_id int REFERENCES labels""");
+    for (int firstId = 1; firstId <= 13_000; firstId += 100) {
+      connection.query(
+          "INSERT INTO labels SELECT i, 1, repeat('x', 4000) FROM generate_series(%d, %d) i"
+              .formatted(firstId, firstId + 99));
+    }
+    connection.query("INSERT INTO tasks SELECT i, NULL, i - 1 FROM generate_series(3, 900) i");
+    connection.query(
+        "INSERT INTO comments SELECT i * 100, 900, %s FROM generate_series(1, 130) i"
+            .formatted(labelId));
+    stallCascades(/* delayMillis= */ 50);
+    connection.query("SET cascade_wait = 0");
+    connection.query("DELETE FROM projects");
+    simulation.runFor(10_000);
+  }
+
+  private void enlargeConsumerNode() {
+    cluster.killNode(1);
+    cluster.getMachine(1).setMemoryBudgetBytes(256 << 20);
+    cluster.startNode(1);
+    cluster.waitUntilReady();
   }
 
   private void confirmAndClose(int nodeIndex, SlotReader reader, long lsn) {

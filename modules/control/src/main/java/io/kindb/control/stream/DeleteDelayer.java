@@ -50,9 +50,9 @@ final class DeleteDelayer {
    * The rows that one transaction has released although a reference to them may be removed later.
    *
    * @param cascadeIds the cascades that may still delete their children
-   * @param omitsKeys whether {@code keys} is incomplete
+   * @param omittedRelationIds the tables and indexes of which {@code keys} lacks some
    */
-  record EarlyRelease(List<byte[]> keys, Set<TransactionId> cascadeIds, boolean omitsKeys) {}
+  record EarlyRelease(List<byte[]> keys, Set<TransactionId> cascadeIds, Set<Integer> omittedRelationIds) {}
 
   private static final class Node {
     final TableSchema table;
@@ -107,7 +107,7 @@ final class DeleteDelayer {
   private final List<byte[]> pinnedKeys = new ArrayList<>(0);
   private final List<byte[]> otherKeys = new ArrayList<>(0);
   private final Set<TransactionId> releasingIds = new HashSet<>(0);
-  private boolean omitsKeys;
+  private final Set<Integer> omittedRelationIds = new HashSet<>(0);
 
   private long sizeBytes;
 
@@ -252,11 +252,11 @@ final class DeleteDelayer {
             : new EarlyRelease(
                 Stream.concat(pinnedKeys.stream(), otherKeys.stream()).toList(),
                 Set.copyOf(releasingIds),
-                omitsKeys);
+                Set.copyOf(omittedRelationIds));
     pinnedKeys.clear();
     otherKeys.clear();
     releasingIds.clear();
-    omitsKeys = false;
+    omittedRelationIds.clear();
     return release;
   }
 
@@ -390,7 +390,7 @@ final class DeleteDelayer {
     if (awaited != null && (node.delete.hasTombstone() || mayHaveExemptReference(node))) {
       releasingIds.add(id);
       if (++awaited.releasedCount > MAX_REPORTED_ROW_COUNT) {
-        omitsKeys = true;
+        node.ownKeys.forEach(key -> omittedRelationIds.add(Keys.getRelationId(key)));
       } else {
         pinnedKeys.addAll(node.ownKeys);
       }

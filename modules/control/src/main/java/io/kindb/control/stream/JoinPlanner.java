@@ -1,5 +1,6 @@
 package io.kindb.control.stream;
 
+import io.kindb.catalog.Keys;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.control.stream.DeleteDelayer.EarlyRelease;
 import io.kindb.partition.protocol.CommittedChange;
@@ -56,8 +57,10 @@ final class JoinPlanner {
   private final Map<byte[], ArrayDeque<OpenRelease>> releasesByKey = KeyMap.createLookupMap();
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
 
-  /** Stands for the releases without keys. Each transaction is assumed to reference them. */
+  /** Stands for the releases that omit keys. It is assumed to have all keys of their relations. */
   private @Nullable OpenRelease bulkRelease;
+
+  private final Set<Integer> bulkRelationIds = new HashSet<>(0);
 
   JoinPlanner(EventLoop loop, DeleteDelayer delayer) {
     this.loop = loop;
@@ -67,12 +70,12 @@ final class JoinPlanner {
   /** Takes each transaction right after its decoding, also an empty one. */
   Promise<Unit> addTransaction(DecodedTransaction transaction) {
     LoggedTransaction source = transaction.source();
-    long[] beginLsn = {
-      bulkRelease == null || transaction.isEmpty() ? NO_LSN : bulkRelease.beginLsn
-    };
+    boolean truncatesChildren =
+        transaction.truncatedTables().stream().anyMatch(table -> !table.getParentEdges().isEmpty());
+    long[] beginLsn = {bulkRelease != null && truncatesChildren ? bulkRelease.beginLsn : NO_LSN};
     return Slices.forEach(
             loop,
-            releasesByKey.isEmpty() ? List.of() : transaction.changes(),
+            releasesByKey.isEmpty() && bulkRelease == null ? List.of() : transaction.changes(),
             change -> beginLsn[0] = Math.min(beginLsn[0], findParentReleaseLsn(change)))
         .map(
             unit -> {
@@ -135,6 +138,9 @@ final class JoinPlanner {
         if (keyReleases != null) {
           lsn = Math.min(lsn, keyReleases.getFirst().beginLsn);
         }
+        if (bulkRelease != null && bulkRelationIds.contains(Keys.getRelationId(key))) {
+          lsn = Math.min(lsn, bulkRelease.beginLsn);
+        }
       }
     }
     return lsn;
@@ -158,10 +164,13 @@ final class JoinPlanner {
   }
 
   private void openRelease(long beginLsn, EarlyRelease release) {
-    if (release.omitsKeys()) {
+    if (!release.omittedRelationIds().isEmpty()) {
       if (bulkRelease == null) {
         bulkRelease = new OpenRelease(beginLsn, List.of(), Set.of());
+        bulkRelationIds.clear();
       }
+      bulkRelationIds.addAll(release.omittedRelationIds());
+      release.keys().forEach(key -> bulkRelationIds.add(Keys.getRelationId(key)));
       bulkRelease.cascadeIds.addAll(release.cascadeIds());
       bulkRelease.endedLsn = NO_LSN;
     } else {
