@@ -23,7 +23,7 @@
 
 **Cost.** A resumed copy decodes the backlog of the slots that are behind it. A refusal costs one `wal_retrieve_retry_interval`, or longer while another consumer lags, since nothing tells which slot is the subscriber's.
 
-**Not covered.** By the code, the check misses a main slot whose connection closes between the start of the catch-up and its `START_REPLICATION`, if another slot is more advanced. Reading all idle slots would let an abandoned one block the copy.
+**Not covered.** The check misses a main slot that is idle at the copy's `START_REPLICATION`, if another slot is more advanced. The apply worker must then have begun the catch-up before it noticed the end of its connection. Reading all idle slots would let an abandoned one block the copy. `tableCopyDoesNotResumeWithinAJoinedTransactionOfADisconnectedSlot` is expected to fail.
 A new apply worker can also start a catch-up before it reads its first keepalive, which loses rows with a PostgreSQL publisher too.
 
 **Tests.** In `JoinedTransactionTest`: `tableCopyResumesWithinAJoinedTransactionOnlyAfterItsConfirmation` and `confirmedLsnStaysAtTheBeginOfAPartlyReceivedJoinedTransaction`.

@@ -396,6 +396,21 @@ class JoinedTransactionTest extends SlotTestBase {
         .doesNotContain("INSERT notes 5");
   }
 
+  @Test
+  @ExpectedFailure("the check of a table's copy reads an idle slot only if none is more advanced")
+  void tableCopyDoesNotResumeWithinAJoinedTransactionOfADisconnectedSlot() {
+    connection.query("SELECT pg_create_logical_replication_slot('pg_1_sync_2_3', 'pgoutput')");
+    beginCascadeAndUpdateKey();
+    finishCascade();
+    SlotReader mainReader = openSlot(1);
+    long originLsn = readDecodedTransactions(1, mainReader).getFirst().source().commitLsn();
+    confirmAndClose(1, mainReader, /* lsn= */ 0);
+    connection.query("SELECT pg_create_logical_replication_slot('other', 'pgoutput')");
+
+    assertThatThrownBy(() -> openSlot(2, "pg_1_sync_2_3", originLsn))
+        .isInstanceOf(SqlException.class);
+  }
+
   /** After a reconnection, a subscriber may end a table's copy at the confirmed LSN. */
   @Test
   void confirmedLsnStaysAtTheBeginOfAPartlyReceivedJoinedTransaction() {
@@ -451,8 +466,8 @@ class JoinedTransactionTest extends SlotTestBase {
   }
 
   /**
-   * Deletes more labels than a stream can delay, or track by their keys. The cascade reaches the comments
-   * only after a chain of tasks. They reference the expression {@code labelId}.
+   * Deletes more labels than a stream can delay, or track by their keys. The cascade reaches the
+   * comments only after a chain of tasks. They reference the expression {@code labelId}.
    */
   private void beginLargeCascade(String labelId) {
     enlargeConsumerNode();

@@ -52,7 +52,8 @@ final class DeleteDelayer {
    * @param cascadeIds the cascades that may still delete their children
    * @param omittedRelationIds the tables and indexes of which {@code keys} lacks some
    */
-  record EarlyRelease(List<byte[]> keys, Set<TransactionId> cascadeIds, Set<Integer> omittedRelationIds) {}
+  record EarlyRelease(
+      List<byte[]> keys, Set<TransactionId> cascadeIds, Set<Integer> omittedRelationIds) {}
 
   private static final class Node {
     final TableSchema table;
