@@ -40,12 +40,13 @@ class RetryAcrossSchemaChangeTest extends TwoClientTestBase {
     }
     simulation.getNetwork().setConditions(new NetworkConditions(20_000, 20_000, 0, 0, 0, 0));
 
+    // "p.id + 0" rules out the set form, which would read members before the schema change.
     Promise<SqlResult> delete =
         client.execute(
             """
             DELETE FROM projects p
             WHERE p.id <= (SELECT max(id + 0) FROM archived)
-              AND NOT EXISTS (SELECT 1 FROM members m WHERE m.project_id = p.id)""");
+              AND NOT EXISTS (SELECT 1 FROM members m WHERE m.project_id = p.id + 0)""");
     simulation.runFor(1_200);
     otherClient.query(schemaChange);
 

@@ -123,6 +123,23 @@ class TenantQueryTest {
     assertThat(plan).contains("InitPlan").doesNotContain("SubPlan");
   }
 
+  @Test
+  void notExistsWithoutIndexScansItsTableOnce() {
+    client.executeQuery(
+        """
+        INSERT INTO tasks (id, status) VALUES (1, 'a'), (2, 'b'), (4, NULL);
+        INSERT INTO comments (id, body) VALUES (1, 'a'), (2, NULL)
+        """);
+    ignoreStatistics();
+    String query =
+        "SELECT sum(id) FROM tasks t WHERE NOT EXISTS (SELECT FROM comments c WHERE c.body = t.status)";
+
+    assertThat(client.executeQuery("EXPLAIN " + query).toString())
+        .contains("InitPlan")
+        .doesNotContain("SubPlan");
+    assertThat(client.queryValue(query)).isEqualTo("6");
+  }
+
   /** Nothing in the schema tells that one of the two references has few values. */
   @Test
   void statisticsCorrectACachedPlanWithoutAnalyze() {

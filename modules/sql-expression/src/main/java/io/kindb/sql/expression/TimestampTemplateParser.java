@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,15 +23,15 @@ import java.util.stream.Stream;
 /** {@code to_date} and {@code to_timestamp} of a text. */
 final class TimestampTemplateParser {
   private static final Pattern NUMBER = Pattern.compile("\\s*[-+]?\\d+");
-  private static final Set<String> NUMBER_KEYWORDS =
-      Set.of("YYYY", "YY", "MM", "DD", "HH", "HH12", "HH24", "MI", "SS", "MS", "US", "TZH", "TZM");
+
+  /** The fields that start with a digit, including those that {@link #readField} refuses. */
+  private static final Pattern DIGIT_KEYWORD =
+      Pattern.compile("CC|D+|FF\\d|HH\\d*|I[DWY]*|J|M[IMS]|Q|S+|TZM|US|W+|Y[,Y]*");
 
   /** An element of the template. It has either a {@code keyword} or a {@code literal} character. */
   private record Element(String keyword, boolean isFilled, char literal, boolean isQuoted) {
     boolean startsWithDigit() {
-      return NUMBER_KEYWORDS.contains(keyword)
-          ? !keyword.equals("TZH")
-          : Character.isDigit(literal);
+      return DIGIT_KEYWORD.matcher(keyword).matches() || Character.isDigit(literal);
     }
   }
 

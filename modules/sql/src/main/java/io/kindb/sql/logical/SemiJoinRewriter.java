@@ -6,6 +6,7 @@ import io.kindb.sql.execution.SetMembership;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundCoalesce;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
@@ -75,18 +76,27 @@ public final class SemiJoinRewriter {
     if (condition instanceof BoundSlot slot) {
       return formsBySlot.computeIfAbsent(slot, this::createForms);
     }
+    if (!(Predicates.findNegated(condition) instanceof BoundSlot slot)) {
+      return List.of();
+    }
+    if (slots.getSlot(slot) instanceof Subquery query && query.kind() == Subquery.Kind.EXISTS) {
+      // The set form can be NULL where EXISTS is false.
+      return listOtherForms(slot, block).stream()
+          .map(form -> negateCondition(new BoundCoalesce(List.of(form, BoundConstant.FALSE))))
+          .toList();
+    }
     // NOT IN is NOT EXISTS only if neither side has a NULL.
-    if (Predicates.findNegated(condition) instanceof BoundSlot slot
-        && slots.getSlot(slot) instanceof SetMembership membership
+    if (slots.getSlot(slot) instanceof SetMembership membership
         && membership.value() instanceof BoundColumn column
         && excludesNull(block, column.index())
         && excludesNull(slots.getSubplan(membership.query()), 0)) {
-      return listOtherForms(slot, block).stream()
-          .<BoundExpression>map(
-              form -> new BoundComparison(ComparisonOperator.EQUAL, form, BoundConstant.FALSE))
-          .toList();
+      return listOtherForms(slot, block).stream().map(SemiJoinRewriter::negateCondition).toList();
     }
     return List.of();
+  }
+
+  private static BoundExpression negateCondition(BoundExpression condition) {
+    return new BoundComparison(ComparisonOperator.EQUAL, condition, BoundConstant.FALSE);
   }
 
   /** Returns whether {@link #listOtherForms} has converted {@code query}, or has created it. */

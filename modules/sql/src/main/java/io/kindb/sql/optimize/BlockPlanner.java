@@ -70,8 +70,9 @@ record BlockPlanner(OptimizerContext context, Optimizer optimizer, SemiJoinRewri
     Estimate estimate = context.estimateSubquery(query);
     Subquery written = semiJoins.getSubquery(condition);
     // An abandoned set costs less than one scan, and a run without an index scans for each row.
+    // The set of a NOT EXISTS supplies no keys, so it only replaces such scans.
     return query.kind() == Subquery.Kind.SET
-        ? estimate.rowCount() <= MAX_SET_SIZE
+        ? (estimate.rowCount() <= MAX_SET_SIZE && Predicates.findNegated(condition) == null)
             || !context.estimateSubquery(written).isProbeOf(estimate)
         : estimate.isProbeOf(context.estimateSubquery(written));
   }
