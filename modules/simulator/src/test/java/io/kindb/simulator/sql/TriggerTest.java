@@ -114,6 +114,25 @@ class TriggerTest extends TwoClientTestBase {
     assertThat(countRows(WRONG_COUNTERS)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheBlocksOwnDropDiscardsItsDeferredFirings(boolean isOwnDrop) {
+    client.query(
+        "CREATE CONSTRAINT TRIGGER counter AFTER INSERT ON tasks INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_tasks()");
+    client.query("BEGIN; INSERT INTO tasks (project_id) VALUES (1)");
+    (isOwnDrop ? client : otherClient).query("DROP TRIGGER counter ON tasks");
+
+    if (isOwnDrop) {
+      client.query("COMMIT");
+    } else {
+      assertThat(client.awaitResult("COMMIT").getSqlState())
+          .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    }
+
+    assertThat(countRows("tasks")).isEqualTo(isOwnDrop ? 1 : 0);
+    assertThat(countRows("projects WHERE task_count > 0")).isZero();
+  }
+
   @Test
   void migrationThatAddsATriggerAndFillsItsCountersMissesNoWrite() {
     client.query("INSERT INTO tasks (project_id) VALUES (1)");

@@ -128,7 +128,7 @@ final class SessionRoutines {
         });
   }
 
-  /** As in PostgreSQL, a trigger that has been dropped meanwhile does not fire. */
+  /** As in PostgreSQL, a trigger that the block has dropped meanwhile does not fire. */
   private Promise<Unit> fireTriggers(
       List<RoutineRunner.Firing> firings, RowAccess rows, Cancellation cancellation) {
     var calls = new RoutineCalls(this, cancellation, RoutineUse.ANY, /* allowsWrites= */ true);

@@ -2,6 +2,7 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Trigger;
 import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The commit checks unique keys and references under the new version anyway. So the transaction
  * fails, with SQLSTATE 40001, only if a table or column that it wrote is gone or has lost its name
  * to another, if such a table has a new {@link CopyMark epoch}, if one of its rows violates a new
- * NOT NULL or CHECK constraint, if it has missed a new trigger, or if a referential action that it
+ * NOT NULL or CHECK constraint, if it has missed a new trigger or lost a deferrable one, or if a referential action that it
  * relied on has changed.
  */
 final class SchemaAdoption {
@@ -70,6 +71,7 @@ final class SchemaAdoption {
     checkNotLocked(writtenTables, edges, scope.schema());
     for (TableSchema table : writtenTables) {
       checkMissedTriggers(table, scope.schema());
+      checkDroppedTriggers(table, scope.schema());
       if (!isSameDefinition(table, getSuccessor(table, previous, scope))) {
         alteredTables.add(table);
       }
@@ -130,6 +132,19 @@ final class SchemaAdoption {
                                             .timestampColumnIds()
                                             .equals(trigger.timestampColumnIds())))) {
       throw createAlteredError(table);
+    }
+  }
+
+  /** Throws if {@code schema} lacks a trigger whose firings the transaction may have deferred. */
+  private static void checkDroppedTriggers(TableSchema table, Schema schema) {
+    TableSchema successor = schema.findTable(table.getId());
+    for (Trigger trigger : table.getTable().triggers()) {
+      if (successor != null
+          && trigger.isEnabled()
+          && trigger.isDeferrable()
+          && successor.getTable().triggers().stream().noneMatch(kept -> kept.id() == trigger.id())) {
+        throw createAlteredError(table);
+      }
     }
   }
 
