@@ -10,6 +10,6 @@
 
 **Cost.** A later trigger of an earlier row precedes its row's check. If it corrects a missing reference, the statement succeeds where PostgreSQL gives 23503. A comparison with random triggers showed that twice in 16 seeds. No orphan results.
 
-**Open.** If both kinds of trigger may use the descendants of several deleted rows, the early ones still fire first. No single point is right there, and the write path cannot run one row's actions alone.
+**Left open.** If both kinds of trigger could use the descendants of several deleted rows, the early ones still fired first. A [later fix](foreign-keys-ran-at-one-point-between-triggers.md) removes that and the cost.
 
-**Tests.** `routines/trigger_name_order.test`. `TriggerNameOrderTest` is an expected failure.
+**Tests.** `routines/trigger_name_order.test`.

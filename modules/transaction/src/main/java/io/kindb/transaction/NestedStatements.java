@@ -52,11 +52,20 @@ public interface NestedStatements {
       Set<Integer> affectedTableIds);
 
   /**
-   * Buffers and checks the attempt's writes so far. Yields, in their order, the changes that
-   * referential actions have made to the {@linkplain #watchActions watched} tables since the last
-   * call.
+   * Buffers and checks the first {@code writeCount} writes, which are all unless it follows {@link
+   * #separateWrites}. Yields, in their order, the changes that referential actions have made to the
+   * {@linkplain #watchActions watched} tables since the last call.
    */
-  Promise<List<ActionChange>> applyWrites();
+  Promise<List<ActionChange>> applyWrites(int writeCount);
+
+  /** Returns how many rows the attempt has written. */
+  int getWriteCount();
+
+  /**
+   * Buffers the attempt's writes, which must be complete, without their foreign keys. Yields
+   * whether those can act for one row after the other.
+   */
+  Promise<Boolean> separateWrites();
 
   /**
    * Declares that a nested statement will complete {@code newRow} of an {@link ActionChange} with

@@ -2,15 +2,16 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The cases that {@code trigger_name_order.test} lacks, since they differ from PostgreSQL. */
+/** Triggers on both sides of the foreign keys of several rows, in any order of those rows. */
 class TriggerNameOrderTest extends TwoClientTestBase {
   @Test
-  @ExpectedFailure("the actions of all rows run at one point, between the early and later triggers")
   void triggersAroundACascadeFireRowByRow() {
     cluster.waitUntilLatestVersionIsActive();
     client.query(
@@ -30,7 +31,6 @@ class TriggerNameOrderTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("the checks of all rows follow the last row's early triggers")
   void laterTriggerCannotRepairAMissingParent() {
     cluster.waitUntilLatestVersionIsActive();
     client.query(
@@ -44,8 +44,88 @@ class TriggerNameOrderTest extends TwoClientTestBase {
         CREATE TRIGGER "A" AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION count_task();
         CREATE TRIGGER z AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION add_project()""");
 
-    client.awaitResult("INSERT INTO tasks VALUES (2), (1)");
+    assertThat(client.awaitResult("INSERT INTO tasks VALUES (2), (1)").getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
 
     assertThat(client.query("SELECT count(*) FROM tasks")).containsExactly(List.of(0L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM projects, A3 z2 A2 z1 A1 z0",
+    "UPDATE projects SET id = id + 10, A3 z2 A2 z1 A1 z0",
+    "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM projects; COMMIT, A3 z2 A2 z1 A1 z0",
+    "'INSERT INTO projects VALUES (1), (4), (2) ON CONFLICT (id) DO UPDATE SET id = projects.id + 10', A3 z2 A2 z1"
+  })
+  void eachRowsActionsRunBetweenItsTriggers(String statement, String expected) {
+    createTaskCounts();
+
+    client.query(statement);
+
+    assertThat(client.query("SELECT string_agg(entry, ' ' ORDER BY id) FROM log"))
+        .containsExactly(List.of(expected));
+  }
+
+  @Test
+  void actionsOfRowsWithoutTriggersKeepTheirTurn() {
+    createTaskCounts();
+    client.query(
+        """
+        DROP TRIGGER "A" ON projects; DROP TRIGGER z ON projects;
+        CREATE TRIGGER "A" AFTER DELETE ON projects FOR EACH ROW WHEN (OLD.id = 2) EXECUTE FUNCTION count_tasks();
+        CREATE TRIGGER z AFTER DELETE ON projects FOR EACH ROW WHEN (OLD.id = 2) EXECUTE FUNCTION count_tasks()""");
+
+    List<?> deletedIds = client.query("DELETE FROM projects RETURNING id");
+
+    int remainingCount = 3 - deletedIds.indexOf(List.of(2L));
+    assertThat(client.query("SELECT string_agg(entry, ' ' ORDER BY id) FROM log"))
+        .containsExactly(List.of("A%d z%d".formatted(remainingCount, remainingCount - 1)));
+  }
+
+  @Test
+  void failureOfALaterRowUndoesTheEarlierActions() {
+    createTaskCounts();
+    client.query("ALTER TABLE log ADD CHECK (entry <> 'z0')");
+    client.query("BEGIN; SAVEPOINT start");
+    assertThat(client.awaitResult("DELETE FROM projects").getSqlState())
+        .isEqualTo(SqlState.CHECK_VIOLATION);
+
+    client.query("ROLLBACK TO start; DELETE FROM projects WHERE id < 3; COMMIT");
+
+    assertThat(client.query("SELECT project_id FROM tasks")).containsExactly(List.of(3L));
+  }
+
+  @Test
+  void rowsThatTakeEachOthersKeysAreRefused() {
+    createTaskCounts();
+
+    assertThat(client.awaitResult("UPDATE projects SET id = id - 1").getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  void referenceThatALaterRowsCascadeRemovesGivesNoViolation() {
+    createTaskCounts();
+    client.query(
+        """
+        CREATE TABLE links (task_id int REFERENCES tasks, project_id int REFERENCES projects ON DELETE CASCADE);
+        INSERT INTO links VALUES (1, 2), (2, 1)""");
+
+    assertThat(client.awaitResult("DELETE FROM projects").getSqlState())
+        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  private void createTaskCounts() {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY); INSERT INTO projects VALUES (1), (2), (3);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE ON UPDATE CASCADE);
+        INSERT INTO tasks VALUES (1, 1), (2, 2), (3, 3);
+        CREATE TABLE log (id serial, entry text);
+        CREATE FUNCTION count_tasks() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO log (entry) SELECT TG_NAME || count(*) FROM tasks WHERE project_id < 10; RETURN NULL; END $$;
+        CREATE TRIGGER "A" AFTER UPDATE OR DELETE ON projects FOR EACH ROW EXECUTE FUNCTION count_tasks();
+        CREATE TRIGGER z AFTER UPDATE OR DELETE ON projects FOR EACH ROW EXECUTE FUNCTION count_tasks()""");
   }
 }

@@ -2,7 +2,11 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Routine;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlException.Field;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.sql.execution.RoutineRunner.Firing;
@@ -14,26 +18,22 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The AFTER triggers that precede their row's foreign keys. PostgreSQL runs those keys as triggers
  * too, and fires all in the order of their names, row by row. Here the keys of all rows run at one
- * point.
+ * point, unless both an early and a later trigger may observe that.
  */
 final class EarlyTriggers {
   /** Which triggers of a statement's rows precede its foreign keys. */
   enum Selection {
     NONE,
-    /** Only the early ones, which thus precede the other triggers of earlier rows. */
-    EARLY,
     /** All up to the last row's early ones, so that the triggers keep their order. */
-    UP_TO_LAST_EARLY;
-
-    boolean includesTrigger(Trigger trigger, boolean isLastRow) {
-      return isEarly(trigger)
-          || (this == UP_TO_LAST_EARLY && !isLastRow && !trigger.isDeferrable());
-    }
+    UP_TO_LAST_EARLY,
+    /** The keys of each row run between its early and its later triggers. */
+    ROW_BY_ROW
   }
 
   private static final String FOREIGN_KEY_TRIGGER_PREFIX = "RI_ConstraintTrigger_";
@@ -46,8 +46,8 @@ final class EarlyTriggers {
     this.use = use;
   }
 
-  /** Reorders the triggers only if both an early and a later one may observe an action. */
-  Selection selectTriggers(List<Firing> firings) {
+  /** {@code writeCount} includes the rows that fire no trigger. */
+  Selection selectTriggers(List<Firing> firings, int writeCount) {
     if (!mayUseTables(
         firings,
         EarlyTriggers::isEarly,
@@ -55,24 +55,72 @@ final class EarlyTriggers {
         EarlyTriggers::mayReachTable)) {
       return Selection.NONE;
     }
-    List<Firing> parentFirings =
-        firings.stream().filter(firing -> !listRemovedEdges(firing).isEmpty()).toList();
-    if (firings.size() == 1
-        || !mayUseTables(
-            parentFirings,
-            trigger -> !isEarly(trigger) && !trigger.isDeferrable(),
-            EarlyTriggers::listDescendantTableIds,
-            EarlyTriggers::mayReachTable)) {
+    if (writeCount == 1) {
       return Selection.UP_TO_LAST_EARLY;
     }
-    // A counter on a parent table can reach the descendants, but must not reorder the triggers.
+    Predicate<Trigger> isLater = trigger -> !isEarly(trigger) && !trigger.isDeferrable();
+    List<Firing> parentFirings =
+        firings.stream().filter(firing -> !listRemovedEdges(firing).isEmpty()).toList();
+    if (mayUseTables(
+        parentFirings,
+        isLater,
+        EarlyTriggers::listDescendantTableIds,
+        EarlyTriggers::mayReachTable)) {
+      // A counter on a parent table can reach the descendants, but does not observe the actions.
+      return mayUseTables(
+              firings,
+              EarlyTriggers::isEarly,
+              EarlyTriggers::listDescendantTableIds,
+              RoutineEffects::mayUseDirectly)
+          ? Selection.ROW_BY_ROW
+          : Selection.NONE;
+    }
+    // A later trigger must not repair a violation before its row's check.
     return mayUseTables(
             firings,
-            EarlyTriggers::isEarly,
-            EarlyTriggers::listDescendantTableIds,
-            RoutineEffects::mayUseDirectly)
-        ? Selection.EARLY
-        : Selection.NONE;
+            isLater,
+            EarlyTriggers::listRelatedTableIds,
+            (effects, tableId) ->
+                effects.access() == Routine.Access.EFFECTS && mayReachTable(effects, tableId))
+        ? Selection.ROW_BY_ROW
+        : Selection.UP_TO_LAST_EARLY;
+  }
+
+  /**
+   * Throws SQLSTATE 0A000 if {@code violation}, of a row other than the last, concerns the result
+   * of an action. PostgreSQL checks that only after the keys of the later rows, which may resolve
+   * it.
+   */
+  static void checkViolation(List<Firing> firings, SqlException violation) {
+    record Cause(TableSchema table, boolean isDelete) {}
+    boolean isDirect =
+        firings.stream()
+            .map(firing -> new Cause(firing.table(), firing.newValues() == null))
+            .distinct()
+            .flatMap(
+                cause ->
+                    Stream.concat(
+                        cause.table.getParentEdges().stream(),
+                        cause.table.getChildEdges().stream()
+                            .filter(edge -> isBlocking(edge.getForeignKey(), cause.isDelete))))
+            .anyMatch(edge -> LateTriggerCheck.isViolatedKey(edge, violation));
+    if (!isDirect) {
+      throw createRefusal(
+          "a referential action that violates \"%s\""
+              .formatted(violation.getFields().get(Field.CONSTRAINT)));
+    }
+  }
+
+  static SqlException createRefusal(String subject) {
+    return SqlException.createUnsupported(
+            subject + ", with AFTER triggers before and after the foreign keys of several rows,")
+        .withField(
+            Field.HINT, "Change one row at a time, or give all those triggers lower-case names.");
+  }
+
+  private static boolean isBlocking(ForeignKey key, boolean isDelete) {
+    ReferentialAction action = isDelete ? key.onDelete() : key.onUpdate();
+    return action == ReferentialAction.NO_ACTION || action == ReferentialAction.RESTRICT;
   }
 
   static boolean isEarly(Trigger trigger) {

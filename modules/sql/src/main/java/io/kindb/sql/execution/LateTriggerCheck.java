@@ -123,7 +123,7 @@ final class LateTriggerCheck {
                 .formatted(name));
   }
 
-  private static boolean isViolatedKey(Edge edge, SqlException violation) {
+  static boolean isViolatedKey(Edge edge, SqlException violation) {
     return edge.getForeignKey().name().equals(violation.getFields().get(Field.CONSTRAINT))
         && edge.getChild().getTable().name().equals(violation.getFields().get(Field.TABLE));
   }

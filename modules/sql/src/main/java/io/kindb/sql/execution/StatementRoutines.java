@@ -8,6 +8,9 @@ import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +31,13 @@ final class StatementRoutines {
   private final Frame frame;
   private final RoutineRunner runner;
   private final List<Firing> afterFirings = new ArrayList<>();
+
+  /** For each of the first {@link #afterFirings}, the number of writes up to its own. */
+  private final IntList writeCounts = new IntArrayList(0);
+
   private Promise<Unit> lastCall = Promise.done();
   private boolean watchesActions;
+  private boolean hasUnappliedWrites;
 
   StatementRoutines(StatementExecution execution) {
     frame = execution.getRootFrame();
@@ -102,6 +110,7 @@ final class StatementRoutines {
             unit -> {
               if (!selected.isEmpty()) {
                 afterFirings.add(firing.withTriggers(shareTriggerList(selected)));
+                writeCounts.add(frame.getNestedStatements().getWriteCount());
               }
               return unit;
             });
@@ -136,8 +145,7 @@ final class StatementRoutines {
     }
     return lastCall
         .then(_ -> fireBeforeForeignKeys())
-        .then(_ -> frame.getNestedStatements().applyWrites())
-        .then(new ActionFirings(frame, this, runner)::fireTriggers)
+        .then(_ -> applyWrites(frame.getNestedStatements().getWriteCount()))
         .then(
             _ -> {
               var projection = new WriteProjection(frame.getNestedStatements(), afterFirings);
@@ -154,10 +162,67 @@ final class StatementRoutines {
   /** Fires the {@link EarlyTriggers} of the statement's own rows, and keeps the others queued. */
   private Promise<Unit> fireBeforeForeignKeys() {
     EarlyTriggers.Selection selection =
-        new EarlyTriggers(frame.getCatalog(), runner.getUse()).selectTriggers(afterFirings);
-    if (selection == EarlyTriggers.Selection.NONE) {
-      return Promise.done();
-    }
+        new EarlyTriggers(frame.getCatalog(), runner.getUse())
+            .selectTriggers(afterFirings, frame.getNestedStatements().getWriteCount());
+    return switch (selection) {
+      case NONE -> Promise.done();
+      case UP_TO_LAST_EARLY -> fireUpToLastEarly();
+      case ROW_BY_ROW ->
+          frame
+              .getNestedStatements()
+              .separateWrites()
+              .then(
+                  isSeparated ->
+                      isSeparated
+                          ? fireRowByRow()
+                          : Promise.failed(
+                              EarlyTriggers.createRefusal("a row that takes the key of another")));
+    };
+  }
+
+  private Promise<Unit> fireRowByRow() {
+    List<Firing> firings = List.copyOf(afterFirings);
+    afterFirings.clear();
+    var projection = new WriteProjection(frame.getNestedStatements(), firings);
+    IntIterator remainingCounts = new IntArrayList(writeCounts).iterator();
+    frame
+        .getNestedStatements()
+        .addViolationCheck(
+            violation -> {
+              if (hasUnappliedWrites) {
+                EarlyTriggers.checkViolation(firings, violation);
+              }
+            });
+    return Batches.forEachSerially(
+        firings,
+        firing -> {
+          int writeCount = remainingCounts.nextInt();
+          Map<Boolean, List<Trigger>> triggersByEarliness =
+              firing.triggers().stream().collect(partitioningBy(EarlyTriggers::isEarly));
+          Firing later = firing.withTriggers(requireNonNull(triggersByEarliness.get(false)));
+          // The rows since the last firing have no triggers.
+          return applyWrites(writeCount - 1)
+              .then(_ -> fireTriggers(firing, requireNonNull(triggersByEarliness.get(true))))
+              .then(_ -> applyWrites(writeCount))
+              .then(_ -> fireAfter(later, projection));
+        });
+  }
+
+  /** Runs the foreign keys of the first {@code writeCount} writes, and their BEFORE triggers. */
+  private Promise<Unit> applyWrites(int writeCount) {
+    hasUnappliedWrites = writeCount < frame.getNestedStatements().getWriteCount();
+    return frame
+        .getNestedStatements()
+        .applyWrites(writeCount)
+        .then(new ActionFirings(frame, this, runner)::fireTriggers);
+  }
+
+  private Promise<Unit> fireTriggers(Firing firing, List<Trigger> triggers) {
+    return Batches.forEachSerially(
+        triggers, trigger -> runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE));
+  }
+
+  private Promise<Unit> fireUpToLastEarly() {
     List<Firing> firings = List.copyOf(afterFirings);
     afterFirings.clear();
     int[] remainingCount = {firings.size()};
@@ -168,14 +233,15 @@ final class StatementRoutines {
           Map<Boolean, List<Trigger>> triggersByEarliness =
               firing.triggers().stream()
                   .collect(
-                      partitioningBy(trigger -> selection.includesTrigger(trigger, isLastRow)));
+                      partitioningBy(
+                          trigger ->
+                              EarlyTriggers.isEarly(trigger)
+                                  || !(isLastRow || trigger.isDeferrable())));
           List<Trigger> laterTriggers = requireNonNull(triggersByEarliness.get(false));
           if (!laterTriggers.isEmpty()) {
             afterFirings.add(firing.withTriggers(shareTriggerList(laterTriggers)));
           }
-          return Batches.forEachSerially(
-                  requireNonNull(triggersByEarliness.get(true)),
-                  trigger -> runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE))
+          return fireTriggers(firing, requireNonNull(triggersByEarliness.get(true)))
               .then(_ -> recordFiring());
         });
   }

@@ -65,11 +65,11 @@ public final class WriteBuffer {
   /** Links the two changes of each primary-key update. A truncation leaves unreachable links. */
   private final Int2IntMap movePositionsByRemovalPosition = new Int2IntOpenHashMap(0);
 
-  /** See {@link #getActionStatement}. No number is used twice, so a truncation keeps these. */
-  private final Int2IntMap actionStatementsByNumber = new Int2IntOpenHashMap(0);
+  /** Has the {@link #getActionStatement} of each early change whose foreign keys have acted. */
+  private final Int2IntMap actionStatementsByPosition = new Int2IntOpenHashMap(0);
 
-  /** The position of the first change whose foreign keys have yet to act. */
-  private int firstEarlyPosition = Integer.MAX_VALUE;
+  /** The positions of the changes whose foreign keys have yet to act. */
+  private final BitSet pendingPositions = new BitSet(0);
 
   private final BitSet provisionalPositions = new BitSet(0);
 
@@ -129,22 +129,18 @@ public final class WriteBuffer {
 
   /** Leaves the foreign keys of the current statement, from {@code position} on, to a later one. */
   public void recordEarlyChanges(int position) {
-    actionStatementsByNumber.put(statementNumber, Integer.MAX_VALUE);
-    firstEarlyPosition = Math.min(firstEarlyPosition, position);
+    pendingPositions.set(position, log.size());
   }
 
   /** Makes the current statement the {@link #getActionStatement} of the early {@code change}. */
   public void recordLateActions(RowChange change) {
-    actionStatementsByNumber.put(change.statementNumber(), statementNumber);
-    // A nested statement ends before its caller.
-    if (change.position() == firstEarlyPosition) {
-      firstEarlyPosition = Integer.MAX_VALUE;
-    }
+    actionStatementsByPosition.put(change.position(), statementNumber);
+    pendingPositions.clear(change.position());
   }
 
   /** Returns whether the foreign keys of some change have yet to act. */
   public boolean hasPendingActions() {
-    return firstEarlyPosition < log.size();
+    return !pendingPositions.isEmpty();
   }
 
   public boolean hasPendingActions(RowChange change) {
@@ -153,11 +149,16 @@ public final class WriteBuffer {
 
   /**
    * Returns the number under which the foreign keys of {@code change} have acted and were checked.
-   * A statement that interleaves its rows with nested statements has several, and that is its last.
+   * It exceeds the change's own number if its statement interleaves rows with nested statements.
    */
   public int getActionStatement(RowChange change) {
-    return actionStatementsByNumber.getOrDefault(
-        change.statementNumber(), change.statementNumber());
+    // A change of CallerWrites has no number and no position.
+    if (change.statementNumber() == 0) {
+      return 0;
+    }
+    return pendingPositions.get(change.position())
+        ? Integer.MAX_VALUE
+        : actionStatementsByPosition.getOrDefault(change.position(), change.statementNumber());
   }
 
   /** Makes {@code change} and the next change of its row one {@link StatementChange}. */
@@ -467,7 +468,7 @@ public final class WriteBuffer {
   public void truncate(int size) {
     transactionSize.setLockCount(0);
     provisionalPositions.clear(size, Math.max(size, log.size()));
-    firstEarlyPosition = firstEarlyPosition < size ? firstEarlyPosition : Integer.MAX_VALUE;
+    pendingPositions.clear(size, Math.max(size, log.size()));
     boolean updatesLatestChanges = size >= log.size() / 2;
     if (!updatesLatestChanges) {
       // Adding the remaining changes is faster than removing each of the others.
@@ -476,6 +477,7 @@ public final class WriteBuffer {
     }
     while (log.size() > size) {
       RowChange change = log.removeLast();
+      actionStatementsByPosition.remove(change.position());
       RowChange previous = change.previous();
       if (updatesLatestChanges && previous == null) {
         latestChanges.remove(change.key());

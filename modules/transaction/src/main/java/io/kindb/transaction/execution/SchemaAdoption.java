@@ -2,7 +2,6 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Trigger;
 import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -20,6 +19,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.codec.RecordCodec;
@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The commit checks unique keys and references under the new version anyway. So the transaction
  * fails, with SQLSTATE 40001, only if a table or column that it wrote is gone or has lost its name
  * to another, if such a table has a new {@link CopyMark epoch}, if one of its rows violates a new
- * NOT NULL or CHECK constraint, if it has missed a new trigger or lost a deferrable one, or if a referential action that it
- * relied on has changed.
+ * NOT NULL or CHECK constraint, if it has missed a new trigger or lost a deferrable one, or if a
+ * referential action that it relied on has changed.
  */
 final class SchemaAdoption {
   private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
@@ -142,7 +142,8 @@ final class SchemaAdoption {
       if (successor != null
           && trigger.isEnabled()
           && trigger.isDeferrable()
-          && successor.getTable().triggers().stream().noneMatch(kept -> kept.id() == trigger.id())) {
+          && successor.getTable().triggers().stream()
+              .noneMatch(kept -> kept.id() == trigger.id())) {
         throw createAlteredError(table);
       }
     }

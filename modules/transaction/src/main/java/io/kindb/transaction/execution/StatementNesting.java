@@ -56,6 +56,10 @@ final class StatementNesting implements NestedStatements {
   private @Nullable Runnable undo;
 
   private EarlyWrites earlyWrites = new EarlyWrites();
+
+  /** The number of the first {@link #earlyWrites} whose foreign keys have acted. */
+  private int appliedWriteCount;
+
   private BooleanSupplier writeCheck = () -> false;
   private int openSavepointCount;
 
@@ -95,14 +99,35 @@ final class StatementNesting implements NestedStatements {
     // A repetition of the attempt's own checks would undo the nested statements.
     return earlyWrites.isEmpty() && (undo == null || !repeatsChecksInPlace())
         ? Promise.done()
-        : bufferLastWrites();
+        : bufferLastWrites(getWriteCount());
   }
 
   @Override
-  public Promise<List<ActionChange>> applyWrites() {
+  public int getWriteCount() {
+    return attempt.getWrites().getWriteCount();
+  }
+
+  @Override
+  public Promise<Boolean> separateWrites() {
+    return (attempt.getWrites().getUnbufferedTables().isEmpty()
+            ? Promise.done()
+            : bufferEarlyWrites())
+        .then(
+            _ -> {
+              checkLocalInvariant(
+                  earlyWrites.getWriteCount() == getWriteCount(),
+                  "only %d of writeCount=%d writes are early",
+                  earlyWrites.getWriteCount(),
+                  getWriteCount());
+              return earlyWrites.separateWrites(state.getBuffer());
+            });
+  }
+
+  @Override
+  public Promise<List<ActionChange>> applyWrites(int writeCount) {
     checkLocalInvariant(
         openSavepointCount == 0, "a statement ends with openSavepointCount=%d", openSavepointCount);
-    return bufferLastWrites()
+    return bufferLastWrites(writeCount)
         .map(
             _ -> {
               List<ActionChange> changes = List.copyOf(actionChanges);
@@ -220,15 +245,33 @@ final class StatementNesting implements NestedStatements {
   private Promise<Unit> bufferEarlyWrites(Set<Integer> tableIds) {
     return openSavepointCount > 0 || !attempt.getWrites().concernsTables(tableIds)
         ? Promise.done()
-        : bufferWrites((write, writes) -> write.executeEarlyWrites(earlyWrites, writes));
+        : bufferEarlyWrites();
   }
 
-  private Promise<Unit> bufferLastWrites() {
-    if (attempt.getWrites().getUnbufferedTables().isEmpty() && earlyWrites.isEmpty()) {
+  private Promise<Unit> bufferEarlyWrites() {
+    return bufferWrites((write, writes) -> write.executeEarlyWrites(earlyWrites, writes));
+  }
+
+  /** Returns the early writes among the first {@code writeCount} that it has not yet returned. */
+  private EarlyWrites takeEarlyWrites(int writeCount) {
+    int endIndex = Math.min(writeCount, earlyWrites.getWriteCount());
+    boolean takesLast = endIndex == earlyWrites.getWriteCount();
+    EarlyWrites taken =
+        takesLast && appliedWriteCount == 0
+            ? earlyWrites
+            : earlyWrites.selectWrites(appliedWriteCount, endIndex);
+    appliedWriteCount = takesLast ? 0 : endIndex;
+    if (takesLast) {
+      earlyWrites = new EarlyWrites();
+    }
+    return taken;
+  }
+
+  private Promise<Unit> bufferLastWrites(int writeCount) {
+    EarlyWrites early = takeEarlyWrites(writeCount);
+    if (attempt.getWrites().getUnbufferedTables().isEmpty() && early.isEmpty()) {
       return Promise.done();
     }
-    EarlyWrites early = earlyWrites;
-    earlyWrites = new EarlyWrites();
     List<RowWrite> lastWrites = attempt.getWrites().listUnbufferedWrites();
     var log = new ActionLog(state.getBuffer().getStatementCount() + 1, watchedTableIds);
     int startSize = state.getExpander().getStableSize();

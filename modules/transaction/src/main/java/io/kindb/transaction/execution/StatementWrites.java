@@ -124,6 +124,10 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     return writes.listUnbufferedWrites();
   }
 
+  int getWriteCount() {
+    return writes.getWrites().size();
+  }
+
   Set<TableSchema> getUnbufferedTables() {
     return writes.getUnbufferedTables();
   }
