@@ -158,20 +158,23 @@ public final class CommitRequest {
 
   /** Returns at least the size of the rows, keys and events in the largest prepare. */
   public long estimateMaxPrepareBytes() {
-    long maxBytes = 0;
-    for (Participant participant : participants.values()) {
-      DeleteIntent intent = findDeleteIntent(participant.partitionId());
-      // The other keys of the intent are among those of the conditions.
-      long byteCount =
-          2 * sumBytes(participant.conditions(), condition -> condition.key().length)
-              + sumBytes(
-                  participant.writes(),
-                  write -> write instanceof Write.PutRow put ? put.payload().length : 0)
-              + sumBytes(listEvents(participant.partitionId()), RowEvent::computeSizeBytes)
-              + (intent == null ? 0 : sumBytes(intent.references(), Change::computeSizeBytes));
-      maxBytes = Math.max(maxBytes, byteCount);
-    }
-    return maxBytes;
+    return participants.values().stream().mapToLong(this::estimatePrepareBytes).max().orElse(0);
+  }
+
+  /** Returns whether the request has many writes, or {@code byteCount} of rows and entries. */
+  boolean mayExceedBytes(long byteCount) {
+    return isLarge() || rowBytes + entryBytes >= byteCount;
+  }
+
+  long estimatePrepareBytes(Participant participant) {
+    DeleteIntent intent = findDeleteIntent(participant.partitionId());
+    // The other keys of the intent are among those of the conditions.
+    return 2 * sumBytes(participant.conditions(), condition -> condition.key().length)
+        + sumBytes(
+            participant.writes(),
+            write -> write instanceof Write.PutRow put ? put.payload().length : 0)
+        + sumBytes(listEvents(participant.partitionId()), RowEvent::computeSizeBytes)
+        + (intent == null ? 0 : sumBytes(intent.references(), Change::computeSizeBytes));
   }
 
   private static <T> long sumBytes(List<T> items, ToLongFunction<T> sizeFunction) {

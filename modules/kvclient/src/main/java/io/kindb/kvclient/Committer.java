@@ -40,17 +40,20 @@ public final class Committer {
   private final NodeRuntime runtime;
   private final PartitionRouter router;
   private final LargeCommitQueue largeCommits;
+  private final CommitPermitClient permits;
 
   /** The id timestamps of multi-partition attempts that a participant may not have resolved. */
   private final TreeSet<Long> unresolvedTimestamps = new TreeSet<>();
 
   private long resolvedRangeStart;
 
-  public Committer(EventLoop loop, NodeRuntime runtime, PartitionRouter router) {
+  public Committer(
+      EventLoop loop, NodeRuntime runtime, PartitionRouter router, ClusterView cluster) {
     this.loop = loop;
     this.runtime = runtime;
     this.router = router;
     largeCommits = new LargeCommitQueue(loop);
+    permits = new CommitPermitClient(loop, runtime.getClusterVersion(), cluster);
     resolvedRangeStart = runtime.getClock().nextTimestamp();
   }
 
@@ -64,6 +67,22 @@ public final class Committer {
   public Promise<CommitOutcome> runSerially(
       CommitRequest request, TransactionId age, Supplier<Promise<CommitOutcome>> attempt) {
     return largeCommits.runAttempt(request, age, attempt);
+  }
+
+  /**
+   * As {@link #commit}, but a large request first waits for the memory of its replicas. Fails only
+   * if {@code cancellationCheck} throws, which is before anything is sent.
+   */
+  public Promise<CommitOutcome> commitWithPermits(
+      CommitRequest request, TransactionId age, Runnable cancellationCheck) {
+    return permits.runAttempt(
+        request,
+        age,
+        cancellationCheck,
+        () -> {
+          cancellationCheck.run();
+          return commit(request, age);
+        });
   }
 
   /** Makes one attempt to commit {@code request}, which must not be empty. Never fails. */

@@ -48,7 +48,7 @@ public record Gateway(
         runtime.getNetwork(),
         cluster,
         router,
-        new Committer(loop, runtime, router),
+        new Committer(loop, runtime, router, cluster),
         new DescendantCounter(loop),
         new LockRegistry(loop, router, followedTerms),
         roundMonitor,

@@ -14,6 +14,7 @@ import io.kindb.partition.leader.cascade.StaleEntryCollector;
 import io.kindb.partition.leader.cascade.StaleEntryQueue;
 import io.kindb.partition.leader.cascade.TombstoneBudget;
 import io.kindb.partition.leader.commit.CommitContext;
+import io.kindb.partition.leader.commit.CommitPermitTable;
 import io.kindb.partition.leader.commit.OutcomeHorizon;
 import io.kindb.partition.leader.commit.PrepareRequestBudget;
 import io.kindb.partition.leader.commit.PreparedBudget;
@@ -27,6 +28,7 @@ import io.kindb.partition.leader.read.ClockExchanger;
 import io.kindb.partition.leader.read.ReadContext;
 import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.lock.RowLockTable;
+import io.kindb.partition.protocol.CommitPermitRequest;
 import io.kindb.partition.protocol.LeaderQuery;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -187,6 +189,12 @@ public final class PartitionHost implements StateMachine.Factory {
             (_, query) ->
                 Promise.of(new TermQuery.Answer(followedTerms.getTerm(query.partitionId()))));
     loop.getMessenger().serve(LeaderQuery.SERVICE, (_, _) -> Promise.of(listLeaderNodeIds()));
+    var commitPermits = new CommitPermitTable(runtime.getMemoryBudget());
+    loop.getMessenger()
+        .serve(
+            CommitPermitRequest.SERVICE,
+            (_, request) ->
+                Promise.of(commitPermits.updatePermit(request, loop.getMonotonicMillis())));
     loop.getMessenger().setClaimVerifier(followedTerms::followsAll);
     loop.getMessenger()
         .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));

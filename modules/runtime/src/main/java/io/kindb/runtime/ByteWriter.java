@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A growable buffer. Fixed-width numbers are big-endian; variable-width numbers are LEB128. */
 public final class ByteWriter {
   private static final int MIN_REFERENCED_BYTES = 64 << 10;
+  private static final int SPARE_DIVISOR = 64;
 
   /** Content that belongs before {@code offset} of the buffer. */
   private record ReferencedArray(int offset, byte[] bytes) {}
@@ -215,7 +216,9 @@ public final class ByteWriter {
 
   private void reserve(int byteCount) {
     if (buffer.length - size < byteCount) {
-      buffer = Arrays.copyOf(buffer, Math.max(size + byteCount, buffer.length * 2));
+      // The spare room keeps the few bytes after a huge list from doubling the buffer.
+      int minCapacity = size + byteCount + byteCount / SPARE_DIVISOR;
+      buffer = Arrays.copyOf(buffer, Math.max(minCapacity, buffer.length * 2));
     }
   }
 }

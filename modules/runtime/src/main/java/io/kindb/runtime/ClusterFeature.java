@@ -41,6 +41,9 @@ public enum ClusterFeature {
   /** A checksum names its log entry, since a repeated request has several. */
   CHECKSUM_PROPOSAL_IDS(5),
 
+  /** A gateway asks the nodes of a large commit for permits before it sends its prepares. */
+  COMMIT_PERMITS(6),
+
   /** The versions around a block's decision list the elements that its publication changes. */
   COMMITTING_ELEMENTS(6),
 

@@ -410,10 +410,13 @@ final class WriteAttempt {
                         gateway.router().awaitAdmission(request),
                         settings.cancellation()::throwIfCancelled)
                     .then(
-                        _ -> {
-                          settings.cancellation().throwIfCancelled();
-                          return gateway.committer().commit(request, state.getAge());
-                        }));
+                        _ ->
+                            gateway
+                                .committer()
+                                .commitWithPermits(
+                                    request,
+                                    state.getAge(),
+                                    settings.cancellation()::throwIfCancelled)));
   }
 
   private Promise<Unit> finishCommit(List<RowDelta> deltas, CommitOutcome.Committed result) {
