@@ -14,7 +14,7 @@ Found by an independent model tester, with random bulk statements beside Postgre
 
 It negates the set forms of the `EXISTS`, and counts their NULL as false. `BlockPlanner` compares them only if the subquery has no cheap probe, so a query that an index serves keeps its plan. The query takes 34 ms.
 
-With a `LIMIT`, a second correlated condition or an equality of expressions, neither `EXISTS` nor `NOT EXISTS` has an exact set, and both still scan for each row or each match. The manual now says so.
+With a `LIMIT`, a second correlated condition or an equality of expressions, neither `EXISTS` nor `NOT EXISTS` has an exact set, and both still scan for each row or each match. That stays open (`TenantQueryTest.otherExistsWithoutIndexScansItsTableOnce`).
 
 ## Cost
 

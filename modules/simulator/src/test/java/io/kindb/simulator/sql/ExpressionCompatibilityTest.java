@@ -28,6 +28,42 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
+  @ExpectedFailure("the whole row of a table takes the column names of its alias")
+  void wholeRowOfATableKeepsItsColumnNames() {
+    client.executeQuery("CREATE TABLE points (a int); INSERT INTO points VALUES (1)");
+
+    assertThat(client.queryValue("SELECT row_to_json(p) FROM points p (x)")).isEqualTo("{\"a\":1}");
+  }
+
+  @Test
+  @ExpectedFailure("a skipped local time takes the offset before the transition, also for MSK")
+  void abbreviationHasItsNewOffsetInASkippedHour() {
+    assertThat(client.queryValue("SELECT timestamptz '2011-03-27 02:00 MSK' AT TIME ZONE 'UTC'"))
+        .isEqualTo("2011-03-26 22:00:00");
+  }
+
+  @Test
+  @ExpectedFailure("GROUPING is bound only in the query that has the GROUP BY")
+  void groupingInASubqueryRefersToTheEnclosingQuery() {
+    assertThatCode(
+            () ->
+                client.executeQuery(
+                    "SELECT (SELECT grouping(a)) FROM (VALUES (1)) v (a) GROUP BY ROLLUP (a)"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("a parameter's name and its number are different expressions")
+  void groupByMatchesAParameterByNameAndNumber() {
+    client.executeQuery(
+        """
+        CREATE FUNCTION divide(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+          RETURN (SELECT a / $1 FROM (VALUES (4)) v (a) GROUP BY a / n); END $$""");
+
+    assertThatCode(() -> client.executeQuery("SELECT divide(2)")).doesNotThrowAnyException();
+  }
+
+  @Test
   @ExpectedFailure("avg computes no sum of squares, which overflows in PostgreSQL")
   void averageOfDistantFloatsOverflows() {
     assertFails(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.sql.optimize.OptimizerOptions;
 import io.kindb.sql.session.SqlEngine;
+import io.kindb.testing.ExpectedFailure;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,6 +139,22 @@ class TenantQueryTest {
         .contains("InitPlan")
         .doesNotContain("SubPlan");
     assertThat(client.queryValue(query)).isEqualTo("6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "c.body = t.status LIMIT 1",
+        "c.body = t.status AND c.id > t.id",
+        "lower(c.body) = lower(t.status)"
+      })
+  @ExpectedFailure("only a single equality of columns has an exact set form")
+  void otherExistsWithoutIndexScansItsTableOnce(String condition) {
+    String query =
+        "EXPLAIN SELECT count(*) FROM tasks t WHERE EXISTS (SELECT FROM comments c WHERE %s)"
+            .formatted(condition);
+
+    assertThat(client.executeQuery(query).toString()).doesNotContain("SubPlan");
   }
 
   /** Nothing in the schema tells that one of the two references has few values. */
