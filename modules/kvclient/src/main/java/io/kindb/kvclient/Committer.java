@@ -45,6 +45,10 @@ public final class Committer {
   /** The id timestamps of multi-partition attempts that a participant may not have resolved. */
   private final TreeSet<Long> unresolvedTimestamps = new TreeSet<>();
 
+  /**
+   * Is 0 until the first attempt. Before the node has heard from its peers, a clock that resumed
+   * from an old disk can be below the ids of the previous process, whose outcomes are unknown here.
+   */
   private long resolvedRangeStart;
 
   public Committer(
@@ -54,7 +58,6 @@ public final class Committer {
     this.router = router;
     largeCommits = new LargeCommitQueue(loop);
     permits = new CommitPermitClient(loop, runtime.getClusterVersion(), cluster);
-    resolvedRangeStart = runtime.getClock().nextTimestamp();
   }
 
   /** Returns a new id. The first id of a statement is its age in lock conflicts. */
@@ -107,6 +110,9 @@ public final class Committer {
   }
 
   private ResolvedRange getResolvedRange(TransactionId id) {
+    if (resolvedRangeStart == 0) {
+      resolvedRangeStart = id.timestamp();
+    }
     long end = unresolvedTimestamps.isEmpty() ? id.timestamp() : unresolvedTimestamps.first();
     return new ResolvedRange(Math.min(resolvedRangeStart, end), end);
   }

@@ -12,6 +12,7 @@ import io.kindb.partition.protocol.PartitionResponse.Aborted;
 import io.kindb.partition.protocol.PartitionResponse.Prepared;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -125,6 +126,15 @@ class CommitterTest {
     assertThat(isReportedResolved(unacknowledged)).isFalse();
     cluster.simulation.runFor(2 * PartitionRouter.REQUEST_TIMEOUT_MILLIS);
     assertThat(isReportedResolved(unacknowledged)).isFalse();
+  }
+
+  /** The node has restarted from an old disk, and a peer then reports the cluster's clock. */
+  @Test
+  void resolvedRangeOmitsTheTransactionsOfAnEarlierProcess() {
+    HybridClock clock = cluster.gateway.clock();
+    long earlierTimestamp = clock.nextTimestamp() + (1_000_000L << HybridClock.LOGICAL_BITS);
+    clock.observeTimestamp(earlierTimestamp);
+    assertThat(isReportedResolved(earlierTimestamp)).isFalse();
   }
 
   private boolean isReportedResolved(long timestamp) {

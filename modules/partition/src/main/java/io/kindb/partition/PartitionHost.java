@@ -165,7 +165,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new PreparedBudget(runtime.getMemoryBudget(), loopCount),
             services.commitShares,
             services.requestBudget,
-            new OutcomeHorizon(),
+            new OutcomeHorizon(runtime.getClock().getRestartTimestamp()),
             new DescendantCounter(loop));
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;

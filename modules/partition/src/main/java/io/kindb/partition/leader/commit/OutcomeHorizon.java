@@ -24,6 +24,7 @@ public final class OutcomeHorizon {
 
   private final ArrayDeque<ClockSample> samples = new ArrayDeque<>();
   private final Map<Integer, PartitionRequest.ResolvedRange> resolvedByOrigin = new HashMap<>();
+  private final long restartTimestamp;
   private long watermark;
   private long attemptCount;
 
@@ -31,6 +32,11 @@ public final class OutcomeHorizon {
   private long lateTimestamp;
 
   private long extensionEndMillis = Long.MIN_VALUE;
+
+  /** {@code restartTimestamp} is that of this node's clock. */
+  public OutcomeHorizon(long restartTimestamp) {
+    this.restartTimestamp = restartTimestamp;
+  }
 
   /**
    * Advances the watermark to the hybrid clock of one retention ago. Subtracting from the current
@@ -78,9 +84,16 @@ public final class OutcomeHorizon {
     resolvedByOrigin.put(origin, range);
   }
 
-  /** Returns whether the gateway has reported that all participants applied the outcome. */
+  /**
+   * Returns whether the gateway has reported that all participants applied the outcome. No report
+   * counts for an id from before this node's restart, which may have lost the evidence that the
+   * gateway's disk and clock were rolled back.
+   */
   boolean isResolved(TransactionId id) {
     PartitionRequest.ResolvedRange range = resolvedByOrigin.get(id.origin());
-    return range != null && range.start() <= id.timestamp() && id.timestamp() < range.end();
+    return range != null
+        && id.timestamp() > restartTimestamp
+        && range.start() <= id.timestamp()
+        && id.timestamp() < range.end();
   }
 }
