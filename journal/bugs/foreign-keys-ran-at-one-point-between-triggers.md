@@ -21,9 +21,12 @@ A comparison of 1,600 random statements and hostile triggers with PostgreSQL 15 
 | | Equal | 0A000 | Another error | Other rows | Success instead of 23503 |
 |---|---|---|---|---|---|
 | Before | 1,428 | 57 | 10 | 62 | 43 |
-| After | 1,372 | 218 | 6 | 0 | 4 |
+| After | 1,377 | 217 | 6 | 0 | 0 |
 
-The remaining successes leave valid references. In them a trigger rewrites a row whose parent awaits its action, and PostgreSQL checks that row again.
+The first version had 4 such successes. A nested update that ran row by row skipped the check of its unchanged references, since `EarlyWrites` kept only changes of keys.
+The other errors are 40001 instead of 23503, under REPEATABLE READ.
+
+**Open.** Without a later trigger that writes, an early one can still repair an earlier row's missing parent. `TriggerNameOrderTest` has the expected failure.
 
 **Cost.** One run on one node, before and after: 0.7 and 1.0 s to insert 5,000 rows, 1.5 and 1.7 s to delete them with two children each.
 PostgreSQL checks the result of an action after the keys of all rows. So such a violation gives 0A000 before the last row, also if it is real.

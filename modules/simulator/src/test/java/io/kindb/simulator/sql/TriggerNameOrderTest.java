@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +114,39 @@ class TriggerNameOrderTest extends TwoClientTestBase {
 
     assertThat(client.awaitResult("DELETE FROM projects").getSqlState())
         .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  @ExpectedFailure("without a later trigger, the checks of all rows follow the last early one")
+  void earlyTriggerCannotRepairTheMissingParentOfAnEarlierRow() {
+    createTaskCounts();
+    client.query(
+        """
+        CREATE FUNCTION add_project() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO projects SELECT 7 WHERE NEW.id = 5; RETURN NULL; END $$;
+        CREATE TRIGGER "A" AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION add_project()""");
+
+    client.awaitResult("INSERT INTO tasks VALUES (4, 7), (5, 7)");
+
+    assertThat(client.query("SELECT count(*) FROM tasks")).containsExactly(List.of(3L));
+  }
+
+  @Test
+  void secondUpdateOfARowWhoseParentAwaitsItsActionFails() {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query(
+        """
+        CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes ON UPDATE CASCADE, size int);
+        INSERT INTO nodes VALUES (1, NULL, 0), (2, 1, 0);
+        CREATE FUNCTION grow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF NEW.id = OLD.id THEN RETURN NULL; END IF;
+          UPDATE nodes SET size = size + 1; RETURN NULL; END $$;
+        CREATE TRIGGER "A" AFTER UPDATE ON nodes FOR EACH ROW EXECUTE FUNCTION grow();
+        CREATE TRIGGER z AFTER UPDATE ON nodes FOR EACH ROW EXECUTE FUNCTION grow()""");
+
+    client.awaitResult("UPDATE nodes SET id = id + 4");
+
+    assertThat(client.query("SELECT sum(id) FROM nodes")).containsExactly(List.of(3L));
   }
 
   private void createTaskCounts() {

@@ -166,7 +166,13 @@ public final class EarlyWrites {
     Set<byte[]> keys = KeyMap.createLookupSet();
     for (RowChange change : changes) {
       var own = new RowDelta(schema.getTable(change.tableId()), change.getOldRow(), change);
-      if (own.changesKeyColumns() && keys.add(change.key())) {
+      // While actions are pending, ReferenceCheck also tests the references that an update keeps.
+      boolean needsCheck =
+          own.changesKeyColumns()
+              || (buffer.hasPendingActions()
+                  && requireNonNull(buffer.findChange(change.key())).position()
+                      == change.position());
+      if (needsCheck && keys.add(change.key())) {
         deltas.add(
             new RowDelta(
                 own.table(), own.oldRow(), requireNonNull(buffer.findChange(change.key()))));
