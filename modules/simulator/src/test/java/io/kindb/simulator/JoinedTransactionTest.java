@@ -429,6 +429,32 @@ class JoinedTransactionTest extends SlotTestBase {
   }
 
   /**
+   * An apply worker that fails at its first transaction reports its flushed LSN only once, before
+   * the reader has decoded anything. A table's copy may wait for that confirmation.
+   */
+  @Test
+  void earlyConfirmationOfTheStartLsnCountsOnceItIsDecoded() {
+    beginCascadeAndUpdateKey();
+    finishCascade();
+    SlotReader reader = openSlot(1);
+    long originLsn = readDecodedTransactions(1, reader).getFirst().source().getEndLsn();
+    confirmAndClose(1, reader, /* lsn= */ 0);
+    connection.query("INSERT INTO notes VALUES (5, 50)");
+
+    SlotReader nextReader = openSlot(2, originLsn);
+    runOnNode(
+        2,
+        _ -> {
+          nextReader.confirmLsn(Long.MAX_VALUE);
+          return Promise.done();
+        });
+    assertThat(readChanges(2, nextReader)).containsExactly("INSERT notes 5");
+    confirmAndClose(2, nextReader, /* lsn= */ 0);
+
+    assertThat(openSlot(1).getConfirmedLsn()).isEqualTo(originLsn);
+  }
+
+  /**
    * Each row of the cascade is a direct child of its root, and the last ones reference the first.
    */
   @Test

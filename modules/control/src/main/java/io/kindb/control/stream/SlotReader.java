@@ -32,6 +32,7 @@ public final class SlotReader {
   private final SlotStore store;
   private final SlotHold hold;
   private final ReplicationSlot acquired;
+  private final long startLsn;
   private final ChangeMerger merger;
   private final ChangeDecoder decoder;
   private final TransactionJoiner joiner;
@@ -42,6 +43,12 @@ public final class SlotReader {
 
   /** No transaction at or above this LSN has been passed to the consumer. */
   private long decodedLsn;
+
+  /**
+   * The highest report of the consumer, up to {@link #startLsn}. It may precede the decoding, and a
+   * subscriber that fails at its first transaction does not repeat it.
+   */
+  private long reportedLsn;
 
   private long nextAdvanceMillis;
   private long lastPositionMillis;
@@ -60,7 +67,7 @@ public final class SlotReader {
     this.acquired = acquired;
     confirmedPosition = acquired.position();
     confirmedLsn = acquired.confirmedLsn();
-    long startLsn = Math.max(requestedLsn, confirmedLsn);
+    startLsn = Math.max(requestedLsn, confirmedLsn);
     merger = new ChangeMerger(hold, confirmedPosition);
     decoder = new ChangeDecoder(hold, acquired, publicationNames, startLsn, merger::checkOpen);
     joiner =
@@ -203,6 +210,7 @@ public final class SlotReader {
    * after a reconnection it may end a table's copy at the confirmed one.
    */
   public void confirmLsn(long lsn) {
+    reportedLsn = Math.max(reportedLsn, Math.min(lsn, startLsn));
     long flushedLsn = Math.min(lsn, decodedLsn);
     while (!unconfirmedRanges.isEmpty() && unconfirmedRanges.getFirst().commitLsn() < flushedLsn) {
       unconfirmedRanges.removeFirst();
@@ -222,6 +230,7 @@ public final class SlotReader {
    * Stores the confirmed position. Fails if the slot was dropped, or acquired by another session.
    */
   public Promise<Unit> storePosition() {
+    confirmLsn(reportedLsn);
     return store
         .updateSlot(acquired, this::applyPosition)
         .map(
@@ -242,6 +251,7 @@ public final class SlotReader {
   public Promise<Unit> close() {
     merger.close();
     joiner.close();
+    confirmLsn(reportedLsn);
     return store
         .updateSlot(
             acquired,
