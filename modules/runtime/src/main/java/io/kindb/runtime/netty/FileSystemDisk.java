@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.runtime.Disk;
 import java.io.IOException;
@@ -270,7 +269,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   public void syncAllFiles() {
     try {
       Files.walkFileTree(root, Set.of(FOLLOW_LINKS), Integer.MAX_VALUE, new SyncVisitor());
-      SyncVisitor.syncIfAccessible(requireNonNullElse(root.toRealPath().getParent(), root));
+      SyncVisitor.syncDirectoryEntry(root.toRealPath());
     } catch (IOException exception) {
       throw createFailure("sync", root, exception);
     }

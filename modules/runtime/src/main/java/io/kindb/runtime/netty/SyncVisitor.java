@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
@@ -14,7 +15,19 @@ import java.nio.file.attribute.BasicFileAttributes;
  * meanwhile, and unreadable ones such as {@code lost+found}.
  */
 final class SyncVisitor extends SimpleFileVisitor<Path> {
-  static void syncIfAccessible(Path path) throws IOException {
+  /**
+   * Syncs the parent of {@code path}, unless {@code path} is a mount point. The parent is then no
+   * part of the copy, and a file system such as squashfs fails every sync.
+   */
+  static void syncDirectoryEntry(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null
+        && Files.getAttribute(parent, "unix:dev").equals(Files.getAttribute(path, "unix:dev"))) {
+      syncIfAccessible(parent);
+    }
+  }
+
+  private static void syncIfAccessible(Path path) throws IOException {
     try {
       FileSystemDisk.syncMetadata(path);
     } catch (IOException exception) {

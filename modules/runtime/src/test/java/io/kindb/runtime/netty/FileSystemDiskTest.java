@@ -1,7 +1,9 @@
 package io.kindb.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kindb.runtime.Disk;
 import java.io.IOException;
@@ -59,6 +61,16 @@ class FileSystemDiskTest {
       Path lockFile = directory.resolve(FileSystemDisk.LOCK_FILE_NAME).toRealPath();
       assertThat(readDescriptorInfo(lockFile)).contains("POSIX");
     }
+  }
+
+  /** The parent is on sysfs, which fails each sync of a directory with EINVAL, as squashfs does. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void parentOfAMountPointIsNotSynced() throws Exception {
+    Path mountPoint = Path.of("/sys/fs/cgroup");
+    assumeTrue(Files.readString(Path.of("/proc/self/mounts")).contains(" " + mountPoint + " "));
+
+    assertThatCode(() -> SyncVisitor.syncDirectoryEntry(mountPoint)).doesNotThrowAnyException();
   }
 
   /** Returns the kernel's description of the descriptors of {@code file}, with their locks. */
