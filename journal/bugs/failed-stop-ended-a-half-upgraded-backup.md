@@ -20,3 +20,8 @@ Cost: during an upgrade, `stop` waits for as long as the destination is down.
 ## Test
 
 `BackupCommandTest.stopTimesOutOnlyIfItCanBeCancelled`. On a real cluster of both releases, the command now succeeds when the destination returns after 30 s.
+
+## A cancellation after the upgrade
+
+Another independent model tester finished the upgrade during that wait, and ran a second `stop`, which timed out and cancelled the stop. The first command then polled for ever, also after the destination had returned.
+It now repeats its stop when a status of cluster version 6 shows an advancing backup that is not stopping. `BackupCommandTest.stopIsRepeatedIfItIsCancelledAfterAnUpgrade` shows it.

@@ -236,10 +236,10 @@ final class BackupCommand {
           break;
         }
         Thread.sleep(POLL_INTERVAL_MILLIS);
-        // Another command may have cancelled the stop.
+        // Another command may have cancelled the stop, also after an upgrade during this wait.
         status =
             sender.sendCommand(
-                hasOptions && !status.isStopping()
+                (hasOptions || status.isAdvancing()) && !status.isStopping()
                     ? new BackupRequest.Stop()
                     : new BackupRequest.GetStatus());
       }
