@@ -132,7 +132,9 @@ final class BackupCommand {
             sendCommand(
                 client,
                 new BackupRequest.Start(url, selectRetention(client, clusterVersion), isForced));
-        for (long progressNanos = System.nanoTime(); !status.isRangeOpen(); ) {
+        // A copy inherits an open range, but the destination may still refuse its next interval.
+        for (long progressNanos = System.nanoTime();
+            !status.isRangeOpen() || (isForced && isDelayed(status)); ) {
           if (!status.isRunning()) {
             throw new CommandException("the backup was stopped before it was restorable");
           } else if (!isDelayed(status)) {

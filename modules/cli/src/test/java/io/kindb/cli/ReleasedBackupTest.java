@@ -67,8 +67,11 @@ class ReleasedBackupTest {
     TestCluster.waitUntil(
         () -> assertSuccess("status", "--host", host).contains("Its retention is 90d"));
     // The extracted fixture is a copy of its cluster.
-    assertSuccess(
-        "backup", "start", "--host", host, "--to", "file:///proc/self/cwd/archive", "--force");
+    TestCluster.waitUntil(() -> assertSuccess("status", "--host", host).contains("another URL"));
+    String startOutput =
+        assertSuccess(
+            "backup", "start", "--host", host, "--to", "file:///proc/self/cwd/archive", "--force");
+    assertThat(startOutput).doesNotContain("another URL");
     assertThat(countRows(source)).containsExactly(5L, 50L);
     assertThat(source.queryNumbers(0, "SELECT row_count FROM kindb.archived_deletes"))
         .containsExactly(51L);
