@@ -35,3 +35,10 @@ A cluster below version 6 has no permits.
 **Wrong guess.** The known issue blamed the sum of three counted limits. In the dump of the leader, over half of the heap was in no limit at all.
 
 **Test.** `CommitPermitTest.gatewaysSendLargeCommitsOneAtATime`, and `CommitPermitTableTest`.
+
+## With a slot
+
+Updates of 21 MB, which log 42 MB, still left 405 MB live on one of three nodes. With a heap of 370 MB, nodes exited in two of three runs. In two of the three dumps, the leader was reading the change log for the slot:
+it held the stored block, a copy of its command, and the decoded rows. `LogBlocks.Entry` now refers to the block (`LogBlocksTest`). Two further runs with 370 MB had no exit, and at most 363 MB live.
+
+**Open.** A leader's read of one log entry for a slot, and the entries that it sends to a lagging follower, are in no limit. The margin with a slot is small, and the governor may end a session with 53200.

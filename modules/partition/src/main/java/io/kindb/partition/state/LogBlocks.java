@@ -22,13 +22,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogBlocks {
   /**
-   * A logged command.
+   * A logged command. It stays in its {@code block}, since it may have a tenth of the heap.
    *
    * @param oldestVoteTimestamp that of the oldest transaction that was prepared before the entry,
    *     or else {@code timestamp}. Every change below it is in an earlier entry
    * @param offset the size of all commands that the partition has logged before
    */
-  public record Entry(long timestamp, long oldestVoteTimestamp, long offset, byte[] command) {}
+  public record Entry(
+      long timestamp,
+      long oldestVoteTimestamp,
+      long offset,
+      byte[] block,
+      int commandStart,
+      int commandLength) {
+    public ByteReader openCommand() {
+      return new ByteReader(block, commandStart, commandLength);
+    }
+  }
 
   private static final int RELATION_ID = -1;
 
@@ -73,9 +83,12 @@ public final class LogBlocks {
           var reader = new ByteReader(block);
           for (long offset = reader.readVarLong(); reader.getRemaining() > 0; ) {
             long timestamp = reader.readLong();
+            long oldestVoteTimestamp = timestamp - reader.readVarLong();
+            int length = reader.readVarInt();
             var entry =
-                new Entry(timestamp, timestamp - reader.readVarLong(), offset, reader.readBytes());
-            offset += entry.command.length;
+                new Entry(
+                    timestamp, oldestVoteTimestamp, offset, block, reader.skip(length), length);
+            offset += length;
             if (timestamp > lastTimestamp[0]) {
               lastTimestamp[0] = timestamp;
               if (!visitor.test(entry)) {

@@ -51,7 +51,13 @@ public final class PartitionFormat {
 
   public static void decodeEffects(
       ClusterVersion version, byte[] entry, Consumer<Effect> consumer) {
-    ByteReader reader = version.openReader(entry, entry.length, "a log entry of a partition");
+    decodeEffects(version, new ByteReader(entry), consumer);
+  }
+
+  /** {@code reader} has one whole entry. */
+  public static void decodeEffects(
+      ClusterVersion version, ByteReader reader, Consumer<Effect> consumer) {
+    version.observeVersion(reader.readFormatVersion(), "a log entry of a partition");
     while (reader.getRemaining() > 0) {
       consumer.accept(EFFECT_CODEC.read(reader));
     }

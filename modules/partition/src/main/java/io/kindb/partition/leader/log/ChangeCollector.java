@@ -12,7 +12,6 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.LogBlocks;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.PartitionFormat;
-import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import java.util.ArrayList;
@@ -59,19 +58,18 @@ final class ChangeCollector {
     if (endTimestamp == afterTimestamp || entry.oldestVoteTimestamp() > endTimestamp) {
       return false;
     }
-    if (maxEntryBytes > 0 && entry.command().length > maxEntryBytes) {
+    if (maxEntryBytes > 0 && entry.commandLength() > maxEntryBytes) {
       endTimestamp = Math.max(afterTimestamp, entry.oldestVoteTimestamp() - 1);
       changes.removeIf(change -> !isInPage(change.timestamp()));
       hasMore = true;
       return false;
     }
-    followsUpgrade =
-        ClusterFeature.ROW_EVENTS.isActiveIn(new ByteReader(entry.command()).readFormatVersion());
+    followsUpgrade = ClusterFeature.ROW_EVENTS.isActiveIn(entry.openCommand().readFormatVersion());
     PartitionFormat.decodeEffects(
-        version, entry.command(), effect -> addEffect(entry.timestamp(), effect));
+        version, entry.openCommand(), effect -> addEffect(entry.timestamp(), effect));
     // Every change up to this timestamp has its rows in this entry or an earlier one.
     if (entry.timestamp() > afterTimestamp && entry.timestamp() < endTimestamp) {
-      sizeBytes += entry.command().length;
+      sizeBytes += entry.commandLength();
       if (sizeBytes >= maxBytes) {
         endTimestamp = entry.timestamp();
         hasMore = true;

@@ -35,10 +35,11 @@ final class EntryCollector {
     if (entry.timestamp() > endTimestamp) {
       return false;
     }
-    hasMore = !entries.isEmpty() && sizeBytes + entry.command().length > maxBytes;
+    hasMore = !entries.isEmpty() && sizeBytes + entry.commandLength() > maxBytes;
     if (!hasMore) {
-      entries.add(new LoggedEntry(entry.timestamp(), entry.command()));
-      sizeBytes += entry.command().length;
+      entries.add(
+          new LoggedEntry(entry.timestamp(), entry.openCommand().readRaw(entry.commandLength())));
+      sizeBytes += entry.commandLength();
     }
     return !hasMore;
   }
