@@ -22,3 +22,17 @@ Eight of those scripts also ran on 1a510e0c with ten times their data. No node e
 | Four concurrent trees with 1,200 child tables | 7 to 15 s each |
 
 The two scripts for listing deletes and for archiving did not run at that size, which is 20 million rows and 30 GB of writes.
+
+## The two slow deletes again
+
+Three nodes of 512 MB shared three CPUs, once for each size. The two smaller deletes of tenants ran beside a build. The CPUs were idle for under 1% of the time, and no node exited.
+
+| Delete | Seconds | CPU seconds of the nodes | For each tenant, ms |
+|---|--:|--:|--:|
+| The tree of 2 GB | 44 | 125 | |
+| 600 co-located tenants of 1,100 rows | 12 | 25 | 42 |
+| 2,000 | 65 | 174 | 87 |
+| 6,000 | **Unfinished after 240** | Over 701 | Over 117 |
+
+So the tree had only lacked CPU time. **The delete of tenants is not only limited by the machine**: its cost for each tenant grows with their number. The statement committed in 2 s, and the nodes then reported reads of up to 7 s.
+I took no profile. RocksDB's range tombstones and its compactions are the first things to check.
