@@ -388,6 +388,54 @@ class LostBackfillTest {
         .anySatisfy(row -> assertThat(row.values()).contains(-7L));
   }
 
+  @Test
+  void columnThatNoImageHasKeepsTheValuesOfAnIntactPartition() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode intactNode = findNonVoter(cluster);
+    List<TestNode> damagedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(intactNode)).toList();
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    long key = cluster.findKey(intactNode::isLeader);
+    // Only the first change of a second is saved at once.
+    cluster.changeSchema(editor -> editor.createTable("new_table", "id"));
+    cluster.changeSchema(editor -> editor.addColumn("h", "c"));
+    cluster.await(intactNode.updateRow("h", key, 3, -7L));
+    cluster.nodes.forEach(node -> node.machine.kill());
+
+    truncateLogs(cluster, damagedNodes, copies);
+    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
+
+    assertThat(cluster.readRows("incomplete_h"))
+        .hasSize(100)
+        .anySatisfy(row -> assertThat(row.values()).contains(-7L));
+  }
+
+  @Test
+  @ExpectedFailure("no node has saved the running job's catalog, so the next DDL abandons it")
+  void columnOfARunningJobKeepsTheValuesOfAnIntactPartition() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode intactNode = findNonVoter(cluster);
+    TestNode leader = cluster.findLeader(Replica.METADATA_GROUP_ID);
+    List<TestNode> damagedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(intactNode)).toList();
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    long key = cluster.findKey(intactNode::isLeader);
+    cluster.changeSchema(editor -> editor.createTable("new_table", "id"));
+    // The job waits for the partition of the stopped node.
+    damagedNodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow().machine.kill();
+    var _ = leader.changeSchema(editor -> editor.addColumn("h", "c"));
+    cluster.simulation.runUntil(
+        () -> intactNode.schemas.findLatestSchema().findTable("h").getTable().columns().size() > 3);
+    cluster.await(intactNode.updateRow("h", key, 3, -7L));
+    cluster.nodes.forEach(node -> node.machine.kill());
+
+    truncateLogs(cluster, damagedNodes, copies);
+    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
+
+    assertThat(cluster.readRows("incomplete_h"))
+        .anySatisfy(row -> assertThat(row.values()).contains(-7L));
+  }
+
   /** All nodes fail as the source rows are deleted, or after the statement has succeeded. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
