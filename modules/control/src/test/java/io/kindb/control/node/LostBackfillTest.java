@@ -422,7 +422,12 @@ class LostBackfillTest {
     long key = cluster.findKey(intactNode::isLeader);
     cluster.changeSchema(editor -> editor.createTable("new_table", "id"));
     // The job waits for the partition of the stopped node.
-    damagedNodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow().machine.kill();
+    damagedNodes.stream()
+        .filter(node -> !node.equals(leader))
+        .findFirst()
+        .orElseThrow()
+        .machine
+        .kill();
     var _ = leader.changeSchema(editor -> editor.addColumn("h", "c"));
     cluster.simulation.runUntil(
         () -> intactNode.schemas.findLatestSchema().findTable("h").getTable().columns().size() > 3);
