@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -187,6 +188,67 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
     client.query("DELETE FROM projects");
 
     assertThat(client.query("SELECT sum(id) FROM audit")).containsExactly(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"owners, projects, 20", "projects, owners, 0"})
+  void parentWithTheOlderForeignKeyActsFirst(String olderTable, String newerTable, long expected) {
+    createDiamond(olderTable, newerTable, "");
+
+    client.query("DELETE FROM teams");
+
+    assertThat(client.query("SELECT count(*) FROM history")).containsExactly(List.of(expected));
+  }
+
+  @Test
+  void referenceThatALateTriggerAddsToItsDeletedRowGivesNoViolation() {
+    createDiamond("owners", "projects", "REFERENCES tasks ON DELETE CASCADE");
+
+    assertRefusedWithoutEffect("DELETE FROM teams", "teams", "tasks", "history");
+  }
+
+  @Test
+  @ExpectedFailure("the BEFORE triggers of an action's rows follow all actions")
+  void beforeTriggerOfANulledAndDeletedRowAddsAReferenceToIt() {
+    createDiamond("owners", "projects", "REFERENCES tasks ON DELETE CASCADE");
+
+    assertThat(client.awaitResult("DELETE FROM teams").getSqlState()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("the BEFORE triggers of an action's rows follow all actions")
+  void beforeTriggerOfARekeyedRowReadsItsOldVersion() {
+    createBoards(
+        "CASCADE",
+        "CASCADE",
+        "count_boards BEFORE",
+        "NEW.size := (SELECT count(*) FROM boards WHERE team_id = OLD.team_id)");
+
+    client.query("UPDATE teams SET id = 5 WHERE id = 1");
+
+    assertThat(client.query("SELECT size FROM boards WHERE team_id = 5"))
+        .containsExactly(List.of(1L));
+  }
+
+  /** A delete of the team reaches each task through a SET NULL and a CASCADE of the same depth. */
+  private void createDiamond(String olderTable, String newerTable, String historyConstraint) {
+    client.query("CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1)");
+    for (String table : List.of(olderTable, newerTable)) {
+      client.query(
+          "CREATE TABLE %s (id int PRIMARY KEY, team_id int REFERENCES teams ON DELETE CASCADE)"
+              .formatted(table));
+      client.query("INSERT INTO %s SELECT generate_series(1, 20), 1".formatted(table));
+    }
+    client.query("ALTER TABLE tasks ADD project_id int REFERENCES projects ON DELETE CASCADE");
+    client.query("ALTER TABLE tasks ADD owner_id int REFERENCES owners ON DELETE SET NULL");
+    client.query("INSERT INTO tasks SELECT 10 + n, NULL, n, 21 - n FROM generate_series(1, 20) n");
+    client.query(
+        """
+        CREATE TABLE history (id serial PRIMARY KEY, task_id int %s);
+        CREATE FUNCTION add_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO history (task_id) VALUES (NEW.id); RETURN NEW; END $$;
+        CREATE TRIGGER add_history BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION add_history()"""
+            .formatted(historyConstraint));
   }
 
   private void assertRefusedWithoutEffect(String statement, String... tableNames) {

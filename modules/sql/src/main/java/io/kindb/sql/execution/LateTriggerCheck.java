@@ -79,10 +79,23 @@ final class LateTriggerCheck {
         .runWithTableObserver(usedTableIds::add, () -> runner.fireTrigger(frame, firing, trigger))
         .handle(
             result -> checkOutcome.apply(Promise.of(result)),
-            failure ->
-                failure instanceof SqlException
-                    ? checkOutcome.apply(Promise.failed(failure))
-                    : Promise.failed(failure));
+            failure -> {
+              if (!(failure instanceof SqlException error)) {
+                return Promise.failed(failure);
+              }
+              return violatesKeyBelow(firing.table(), tableIds, error)
+                  ? Promise.failed(createRefusal(firing.table(), trigger))
+                  : checkOutcome.apply(Promise.failed(error));
+            });
+  }
+
+  /** An insert that the observer ignores can reference a key that an action has removed. */
+  private static boolean violatesKeyBelow(
+      TableSchema table, Set<Integer> tableIds, SqlException error) {
+    var change = new Change(table, /* isDelete= */ true, Set.of());
+    return Stream.concat(Stream.of(change), ActionTriggers.listEffects(change).stream())
+        .flatMap(cause -> cause.table().getChildEdges().stream())
+        .anyMatch(edge -> tableIds.contains(edge.getChild().getId()) && isViolatedKey(edge, error));
   }
 
   /**

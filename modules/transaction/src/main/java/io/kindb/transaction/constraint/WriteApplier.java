@@ -1,6 +1,7 @@
 package io.kindb.transaction.constraint;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +99,9 @@ public final class WriteApplier {
   private @Nullable UpdateActions updateActions;
   private @Nullable ExpansionCounter counter;
   private List<RowWrite> wave;
+
+  /** The edges whose actions have produced {@code wave}, in the order of {@link #getParentRank}. */
+  private List<Edge> waveEdges = List.of();
 
   /** The number of waves before {@code wave}. */
   private int depth;
@@ -400,6 +405,7 @@ public final class WriteApplier {
   private Promise<Boolean> planNextWave(List<Action> actions) {
     var outcomes = new TreeMap<byte[], Outcome>(Bytes.ORDER);
     var uncheckedPuts = new ArrayList<RowWrite.Put>(0);
+    var edges = new HashSet<Edge>(0);
     RowReader reader = scope.createRowReader();
     return recordWave(actions)
         .then(
@@ -419,11 +425,22 @@ public final class WriteApplier {
               scope.keys().throwIfCancelled();
               wave = new ArrayList<>(outcomes.size());
               return buffer.runPass(
-                  outcomes.values(), outcome -> wave.add(createWrite(outcome, uncheckedPuts)));
+                  outcomes.values(),
+                  outcome -> {
+                    wave.add(createWrite(outcome, uncheckedPuts));
+                    edges.add(
+                        requireNonNullElse(outcome.deletingEdge, outcome.actions.getFirst().edge));
+                  });
             })
         .then(
             _ -> {
               outcomes.clear();
+              waveEdges =
+                  edges.stream()
+                      .sorted(
+                          Comparator.comparingInt(this::getParentRank)
+                              .thenComparingInt(edge -> edge.getForeignKey().id()))
+                      .toList();
               depth++;
               return IndexWork.forEach(
                   buffer.getLoop(),
@@ -582,9 +599,24 @@ public final class WriteApplier {
     return scope.actionLog().coversTable(statementNumber, table.getId());
   }
 
+  /**
+   * PostgreSQL queues the actions of a row when it changes that row. So those of a table that an
+   * earlier action has reached come first, whereas {@code wave} is in the order of its keys.
+   */
+  private int getParentRank(Edge edge) {
+    int rank = 0;
+    while (rank < waveEdges.size()
+        && waveEdges.get(rank).getChild().getId() != edge.getParent().getId()) {
+      rank++;
+    }
+    return rank;
+  }
+
   private List<ActionUpdate> listUpdates(Outcome outcome) {
     return outcome.actions.stream()
-        .sorted(Comparator.comparingInt(Action::index))
+        .sorted(
+            Comparator.comparingInt((Action action) -> getParentRank(action.edge))
+                .thenComparingInt(Action::index))
         .takeWhile(action -> !deletesChildren(action))
         .map(
             action -> {
