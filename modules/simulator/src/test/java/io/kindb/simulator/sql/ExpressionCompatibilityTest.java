@@ -52,8 +52,57 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
         .doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT grouping(a))",
+        "(SELECT (SELECT grouping(a)))",
+        "(SELECT 1 WHERE grouping(a) = 0)",
+        "(SELECT grouping(a) GROUP BY a)"
+      })
+  void groupingOfAnEnclosingQueryIsRefused(String subquery) {
+    String query = "SELECT %s FROM (VALUES (1)) v (a) GROUP BY ROLLUP (a)".formatted(subquery);
+
+    assertFails(SqlState.FEATURE_NOT_SUPPORTED, () -> client.executeQuery(query));
+  }
+
   @Test
-  @ExpectedFailure("a parameter's name and its number are different expressions")
+  void groupingWithALocalColumnBelongsToTheSubquery() {
+    assertThat(
+            client.queryValue(
+                """
+                SELECT (SELECT max(g) FROM (
+                  SELECT grouping(a + b) FROM (VALUES (2)) w (b) GROUP BY ROLLUP (a + b)) s (g))
+                FROM (VALUES (1)) v (a)"""))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void viewWithGroupingOfAnEnclosingQueryStaysValid() {
+    client.executeQuery(
+        """
+        CREATE TABLE points (a int); INSERT INTO points VALUES (1);
+        CREATE VIEW masks AS
+          SELECT (SELECT grouping(p.a) FROM points q GROUP BY p.a) FROM points p
+          GROUP BY a""");
+
+    assertThat(client.queryValue("SELECT * FROM masks")).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedFailure("a view binds GROUPING in the subquery that contains the call")
+  void groupingInASubqueryOfAViewRefersToTheEnclosingQuery() {
+    client.executeQuery(
+        """
+        CREATE TABLE points (a int); INSERT INTO points VALUES (1);
+        CREATE VIEW masks (mask) AS
+          SELECT (SELECT grouping(p.a) FROM points q GROUP BY p.a) FROM points p
+          GROUP BY ROLLUP (a)""");
+
+    assertThat(client.queryValue("SELECT max(mask) FROM masks")).isEqualTo("1");
+  }
+
+  @Test
   void groupByMatchesAParameterByNameAndNumber() {
     client.executeQuery(
         """

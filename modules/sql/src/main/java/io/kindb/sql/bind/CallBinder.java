@@ -76,7 +76,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
           createArgumentBinder(Kind.WINDOW));
     }
     if (name.equals("grouping")) {
-      return calls.addGroupingCall(bindArguments(call, createArgumentBinder(Kind.AGGREGATE)));
+      return bindGrouping(call);
     }
     if (context.getFunctions().isAggregate(name)) {
       return bindAggregateAtItsLevel(call);
@@ -123,6 +123,19 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
                 });
   }
 
+  /** GROUPING of only the columns of enclosing queries belongs to one of those. */
+  private BoundExpression bindGrouping(Expression.FunctionCall call) {
+    BindContext context = scope.environment().context();
+    List<BoundExpression> arguments =
+        bindArguments(call, new ClauseBinder(scope, AGGREGATE_ARGUMENTS));
+    // Release 0.4.0 stored such calls in views, which must stay readable and restorable.
+    if (!context.isBindingDefinition() && readsOnlyOuterColumns(context, arguments)) {
+      throw SqlException.createUnsupported("GROUPING of the columns of an enclosing query");
+    }
+    checkAllowed(Kind.AGGREGATE);
+    return calls.addGroupingCall(arguments);
+  }
+
   /** An aggregate that reads only the columns of enclosing queries belongs to one of those. */
   private BoundExpression bindAggregateAtItsLevel(Expression.FunctionCall call) {
     Correlation correlation = scope.environment().correlation();
@@ -134,7 +147,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     AggregateCall aggregate = bindAggregate(call, new ClauseBinder(scope, AGGREGATE_ARGUMENTS));
     List<BoundExpression> inputs =
         Stream.concat(aggregate.inputs().stream(), Stream.of(aggregate.filter())).toList();
-    if (context.getSlots().collectColumns(inputs).isEmpty() && readsOuterColumn(context, inputs)) {
+    if (readsOnlyOuterColumns(context, inputs)) {
       // Nested calls are bound twice at each level, so their number must be limited.
       context.countRebinding();
       rollback.run();
@@ -244,6 +257,12 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
         /* distinct= */ false,
         createOrder(call.orderBy(), aggregate.arguments()),
         bindFilter(call, binder));
+  }
+
+  private static boolean readsOnlyOuterColumns(
+      BindContext context, List<BoundExpression> expressions) {
+    return context.getSlots().collectColumns(expressions).isEmpty()
+        && readsOuterColumn(context, expressions);
   }
 
   private static boolean readsOuterColumn(BindContext context, List<BoundExpression> expressions) {

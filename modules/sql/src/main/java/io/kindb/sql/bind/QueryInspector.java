@@ -103,6 +103,8 @@ public record QueryInspector(FunctionRegistry functions, SystemRelations systemR
   }
 
   private BindContext createContext(Schema schema, NameScope scope, ParameterTypes parameters) {
-    return new BindContext(functions, systemRelations, parameters, scope, () -> schema);
+    var context = new BindContext(functions, systemRelations, parameters, scope, () -> schema);
+    context.markAsDefinition();
+    return context;
   }
 }

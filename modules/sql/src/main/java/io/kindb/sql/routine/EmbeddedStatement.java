@@ -16,6 +16,7 @@ import io.kindb.sql.plan.Planner;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,14 @@ public final class EmbeddedStatement {
 
   /**
    * A name that the binder has looked up, with the type that it had, or null if it was no variable.
+   *
+   * @param parameterIndex the index of the first lookup of the same variable, under any name
    */
-  record Lookup(@Nullable String label, String name, @Nullable SqlType type) {}
+  record Lookup(@Nullable String label, String name, @Nullable SqlType type, int parameterIndex) {
+    @Nullable Variable findVariable(VariableScope variables) {
+      return variables.findVariable(label, name);
+    }
+  }
 
   record Variant(NameScope scope, Plan plan, List<Lookup> lookups) {}
 
@@ -93,11 +100,16 @@ public final class EmbeddedStatement {
       public @Nullable BoundExpression findVariable(@Nullable String label, String name) {
         Variable variable = variables.findVariable(label, name);
         SqlType type = variable == null ? null : variable.getType();
-        var lookup = new Lookup(label, name, type);
+        int index = 0;
+        while (index < lookups.size()
+            && !Objects.equals(lookups.get(index).findVariable(variables), variable)) {
+          index++;
+        }
+        var lookup = new Lookup(label, name, type, index);
         if (!lookups.contains(lookup)) {
           lookups.add(lookup);
         }
-        return type == null ? null : new BoundParameter(lookups.indexOf(lookup), type);
+        return type == null ? null : new BoundParameter(index, type);
       }
 
       @Override
@@ -107,14 +119,20 @@ public final class EmbeddedStatement {
     };
   }
 
-  /** Returns null if a variable has another type than {@code variant} assumes. */
+  /** Returns null if the variables lack the types or aliases that {@code variant} assumes. */
   private static @Nullable Object @Nullable [] readParameters(
       Variant variant, VariableScope variables) {
     @Nullable Object[] parameters = new Object[variant.lookups.size()];
     for (int index = 0; index < parameters.length; index++) {
       Lookup lookup = variant.lookups.get(index);
-      Variable variable = variables.findVariable(lookup.label, lookup.name);
+      Variable variable = lookup.findVariable(variables);
       if ((variable == null ? null : variable.getType()) != lookup.type) {
+        return null;
+      }
+      if (variable != null
+          && lookup.parameterIndex != index
+          && !Objects.equals(
+              variant.lookups.get(lookup.parameterIndex).findVariable(variables), variable)) {
         return null;
       }
       parameters[index] = variable == null ? null : variable.getValue();
