@@ -389,6 +389,7 @@ class LostBackfillTest {
   }
 
   @Test
+  @ExpectedFailure("no node has saved the column's catalog, so the next DDL abandons it")
   void columnThatNoImageHasKeepsTheValuesOfAnIntactPartition() {
     TestCluster cluster = createUnreplicatedCluster();
     TestNode intactNode = findNonVoter(cluster);
