@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers on both sides of the foreign keys of several rows, in any order of those rows. */
 class TriggerNameOrderTest extends TwoClientTestBase {
@@ -147,6 +148,22 @@ class TriggerNameOrderTest extends TwoClientTestBase {
     client.awaitResult("UPDATE nodes SET id = id + 4");
 
     assertThat(client.query("SELECT sum(id) FROM nodes")).containsExactly(List.of(3L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO tasks VALUES (4, 7)", "UPDATE tasks SET project_id = 7"})
+  void missingParentOfARowThatItsEarlyTriggerUpdatesIsNoSerializationFailure(String statement) {
+    createTaskCounts();
+    client.query(
+        """
+        ALTER TABLE tasks ADD size int;
+        CREATE FUNCTION set_size() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE tasks SET size = 1 WHERE id = NEW.id; RETURN NULL; END $$;
+        CREATE TRIGGER "A" AFTER INSERT OR UPDATE OF project_id ON tasks FOR EACH ROW EXECUTE FUNCTION set_size()""");
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ");
+
+    assertThat(client.awaitResult(statement).getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
   }
 
   private void createTaskCounts() {

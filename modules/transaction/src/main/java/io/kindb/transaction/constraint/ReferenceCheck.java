@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * dangling references may already point to.
  */
 final class ReferenceCheck {
-  private record Reference(RowChange child, Edge edge, Node parent) {}
+  /** {@code isNew} is false for a reference that the change keeps. */
+  private record Reference(RowChange child, Edge edge, Node parent, boolean isNew) {}
 
   private final WriteScope scope;
   private final CheckRequest request;
@@ -148,7 +149,7 @@ final class ReferenceCheck {
               && scope.buffer().findChange(parentKey) == null)) {
         Node parent = getGraph().addKey(edge, parentKey, /* walk= */ false);
         parent.referenced = true;
-        references.add(new Reference(delta.change(), edge, parent));
+        references.add(new Reference(delta.change(), edge, parent, /* isNew= */ false));
       }
     }
   }
@@ -195,7 +196,7 @@ final class ReferenceCheck {
     } else {
       Node parent = getGraph().addKey(edge, parentKey, walk);
       parent.referenced |= !isKept;
-      references.add(new Reference(delta.change(), edge, parent));
+      references.add(new Reference(delta.change(), edge, parent, /* isNew= */ true));
     }
   }
 
@@ -311,7 +312,13 @@ final class ReferenceCheck {
    */
   private Promise<Unit> refuseReference(Reference reference) {
     Row row = requireNonNull(reference.child.row());
-    if (reference.parent.getOwnRemoval() == null
+    // SnapshotParentCheck has not yet seen a reference that an early write has added.
+    boolean isInSnapshot =
+        reference.isNew
+            || BlockHistory.findReferenceStart(scope.buffer(), reference.edge, reference.child)
+                == KeySpan.STORED;
+    if (isInSnapshot
+        && reference.parent.getOwnRemoval() == null
         && SnapshotParentCheck.appliesTo(scope, request, reference.child, reference.edge)) {
       return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
     }
