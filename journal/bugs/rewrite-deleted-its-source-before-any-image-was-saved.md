@@ -23,7 +23,7 @@ The same run on real nodes now serves the other tables without DDL, and has 400 
 | 50 | 34 kB | 27.6, 26.6, 29.5 | 33.7, 21.4, 24.1 |
 | 1,000 | 680 kB | 61.0, 41.5, 40.3 | 67.9, 69.6, 47.8 |
 
-**Limits.** The failure must leave that leader's `control/image`, and the leader must run this release. If the nodes fail during the job, or within a second of one that deletes nothing, an intact partition still gives 40001 until the next DDL. That [loses its writes to a new column](abandoned-column-left-its-values-to-the-next.md).
+**Limits.** The failure must leave that leader's `control/image`, and the leader must run this release. If the nodes fail during the job, or within a second of one that deletes nothing, an intact partition still gives 40001 until the next DDL. The second case was [fixed later](abandoned-column-left-its-values-to-the-next.md).
 A simulated failure at every 2 ms of a rewrite without concurrent writes left all 100 rows each time.
 
 **Wrong guess.** The expected failure read the table under its own name. The saved image gives the state of `sourceRowsOfARewriteThatTheMetadataLogHasLostTooAreReadable`, in which the table must be refused until it is renamed,

@@ -257,7 +257,12 @@ public final class JobRunner {
     List<Work> cleanups =
         interruptedJobIds.remove(job.header().jobId()) ? listCleanups(job, liveIds) : List.of();
 
-    return Promise.all(List.of(retirePredecessor(version), dropRelations(droppedIds)))
+    // If the metadata log loses its end, only the saved image defines what the partitions store.
+    Promise<Unit> drop =
+        imageStore
+            .flushImage()
+            .then(_ -> leadership.runIfActive(() -> broadcast.dropRelations(droppedIds)));
+    return Promise.all(List.of(retirePredecessor(version), drop))
         .then(
             _ ->
                 Parallel.forEach(
@@ -266,18 +271,6 @@ public final class JobRunner {
                     work ->
                         new WorkCoordinator(gateway, leadership, work, new BitSet(), () -> false)
                             .runWork()));
-  }
-
-  /**
-   * Saves the image first. If the metadata log loses its end, only that file defines the relations
-   * that replace {@code relationIds}.
-   */
-  private Promise<Unit> dropRelations(List<Integer> relationIds) {
-    return relationIds.isEmpty()
-        ? Promise.done()
-        : imageStore
-            .flushImage()
-            .then(_ -> leadership.runIfActive(() -> broadcast.dropRelations(relationIds)));
   }
 
   /** The backfill's version is closed by now, so no interrupted task can still add an entry. */

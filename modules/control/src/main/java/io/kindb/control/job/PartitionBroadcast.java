@@ -199,6 +199,9 @@ final class PartitionBroadcast {
   }
 
   Promise<Unit> dropRelations(List<Integer> relationIds) {
+    if (relationIds.isEmpty()) {
+      return Promise.done();
+    }
     var request =
         new PartitionRequest.DropRelations(
             relationIds.stream().mapToInt(Integer::intValue).toArray());

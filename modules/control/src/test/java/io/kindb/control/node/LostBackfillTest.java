@@ -389,7 +389,6 @@ class LostBackfillTest {
   }
 
   @Test
-  @ExpectedFailure("no node has saved the column's catalog, so the next DDL abandons it")
   void columnThatNoImageHasKeepsTheValuesOfAnIntactPartition() {
     TestCluster cluster = createUnreplicatedCluster();
     TestNode intactNode = findNonVoter(cluster);

@@ -215,7 +215,7 @@ public final class Participant {
     var blockers = new ArrayList<LockOwner>(0);
     PartitionResponse.Aborted refusal =
         request.lockToken() != (holder == null ? 0 : holder.getToken())
-            ? new PartitionResponse.Aborted(AbortReason.LOCKS_LOST, -1)
+            ? new PartitionResponse.Aborted(evaluator.getLostLockReason(request), -1)
             : collectBlockers(request, locks, blockers);
     if (refusal != null) {
       voteNo(attempt, refusal);

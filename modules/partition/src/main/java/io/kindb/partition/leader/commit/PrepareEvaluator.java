@@ -52,6 +52,16 @@ final class PrepareEvaluator {
     this.fence = fence;
   }
 
+  /**
+   * Returns the refusal of a prepare whose row locks are lost. A sender that is behind first gets
+   * the catalog, which names a table lock or a rewrite that has ended them.
+   */
+  AbortReason getLostLockReason(PartitionRequest.Prepare request) {
+    return fence.findRefusal(request.tag()) instanceof PartitionResponse.SenderBehind
+        ? AbortReason.SENDER_BEHIND
+        : AbortReason.LOCKS_LOST;
+  }
+
   /** Fills in the mutation of {@code pending} if the result is {@link Evaluation.Accepted}. */
   Evaluation evaluatePrepare(
       PartitionRequest.Prepare request,
