@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -105,6 +106,22 @@ class CommitPermitTest extends TwoClientTestBase {
     client.query("SET statement_timeout = 1000");
 
     client.query(formatInsert("files", 1, LARGE_ROW_COUNT));
+  }
+
+  @Test
+  @ExpectedFailure("a gateway awaits the permit of a degraded follower")
+  void commitDoesNotWaitForADegradedFollower() {
+    cluster.getMachine(2).setMaxBlockingLatencyMicros(1_000_000);
+    simulation.getNetwork().setDistanceMicros(cluster.getMachine(2), 300_000);
+    simulation.runFor(30_000);
+    for (int batchIndex = 0; batchIndex < 4; batchIndex++) {
+      client.query(formatInsert("files", batchIndex, 15));
+    }
+    client.query("SET statement_timeout = 500");
+
+    SqlResult result = client.awaitResult(formatInsert("files", 4, 15));
+
+    assertThat(result.getSqlState()).isNull();
   }
 
   /** Takes the permit that a gateway asks for last, and never renews it. */
