@@ -121,7 +121,7 @@ class CommitPermitTest extends TwoClientTestBase {
 
     SqlResult result = client.awaitResult(formatInsert("files", 4, 15));
 
-    assertThat(result.getSqlState()).isNull();
+    assertThat(result.getSqlState()).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
   }
 
   /** Takes the permit that a gateway asks for last, and never renews it. */
