@@ -255,6 +255,18 @@ class HistoryHandoverTest extends PartitionTestBase {
   }
 
   @Test
+  void commitGetsItsTimestampAfterItsExchangeWithTheArbiter() {
+    sendOpenBarrier(partition.createId(), new BarrierArbiter(ABSENT_NODE_ID, 0, 10, 1));
+    Promise<PartitionResponse> vote = partition.send(updateParent(ALONE, 1, 11));
+    partition.simulation.runFor(5);
+    long exchangeTimestamp = partition.createId().timestamp();
+    partition.simulation.runFor(45);
+    partition.applyLog();
+    assertThat(((PartitionResponse.Committed) vote.getValue()).commitTimestamp())
+        .isGreaterThan(exchangeTimestamp);
+  }
+
+  @Test
   void barrierExpiresAtACommitOnlyIfItsArbiterHasRestarted() {
     NodeRuntime runtime = partition.host.getContext().runtime();
     int nodeId = runtime.getNetwork().getLocalNodeId();

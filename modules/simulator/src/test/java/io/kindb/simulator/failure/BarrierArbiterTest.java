@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class BarrierArbiterTest {
   private static final int NODE_COUNT = 12;
   private static final int ROW_COUNT = 40;
-  private static final int SNAPSHOT_COUNT = 60;
+  private static final int SNAPSHOT_COUNT = 300;
 
   private final SimulatedCluster cluster =
       SimulatedCluster.startWithReplicas(
