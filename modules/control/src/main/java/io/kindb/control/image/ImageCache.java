@@ -73,6 +73,8 @@ final class ImageCache {
     unwrittenImage = null;
     if (image != null) {
       lastWrite = lastWrite.then(_ -> writeImage(image));
+      // A failure stops the node. Otherwise every later flush would yield that failure.
+      lastWrite.onValue(_ -> {});
     }
     return lastWrite;
   }

@@ -1,6 +1,7 @@
 package io.kindb.control.image;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SchemaRegistry;
@@ -10,6 +11,7 @@ import io.kindb.control.plan.CatalogDelta;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +79,22 @@ class ImageStoreTest {
     machine.crash();
     assertThat(new ImageStore(machine.start(), new SchemaRegistry()).getImage())
         .isEqualTo(source.getImage());
+  }
+
+  @Test
+  void failedFlushStopsTheNode() {
+    createTable();
+    store.applyUpdate(source.createUpdate(1));
+    simulation.await(store.flushImage());
+    machine.failFileReplacements();
+    // Within the write interval, only the flush writes the next image.
+    createTable();
+    store.applyUpdate(source.createUpdate(2));
+
+    store.flushImage();
+
+    assertThatThrownBy(() -> simulation.runFor(5_000))
+        .hasRootCauseInstanceOf(AccessDeniedException.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.runtime.Disk;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class SimulatedDisk implements Disk {
 
   private long remainingOperationCount = Long.MAX_VALUE;
   private boolean accessForbidden;
+  private boolean isReplacementFailing;
   private LongSupplier availableBytes = () -> 0;
   private BooleanSupplier isCapacityEnforced = () -> false;
 
@@ -93,6 +95,9 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public void replaceFile(String name, byte[] content) {
+    if (isReplacementFailing) {
+      throw new UncheckedIOException(new AccessDeniedException(name));
+    }
     filesByName.put(name, createFile(content.clone()));
   }
 
@@ -174,6 +179,10 @@ final class SimulatedDisk implements Disk {
 
   void setCapacityCheck(BooleanSupplier isEnforced) {
     isCapacityEnforced = isEnforced;
+  }
+
+  void failFileReplacements() {
+    isReplacementFailing = true;
   }
 
   void checkCapacity() {

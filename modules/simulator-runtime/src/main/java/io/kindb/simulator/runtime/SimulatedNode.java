@@ -239,6 +239,11 @@ public final class SimulatedNode {
     isDiskCapacityEnforced = true;
   }
 
+  /** Makes every later {@link Disk#replaceFile} of the current disk fail. */
+  public void failFileReplacements() {
+    disk.failFileReplacements();
+  }
+
   boolean isDiskCapacityEnforced() {
     return isDiskCapacityEnforced;
   }
