@@ -230,6 +230,43 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
         .containsExactly(List.of(1L));
   }
 
+  @Test
+  @ExpectedFailure("the actions of a table's rows all have the rank of its oldest foreign key")
+  void parentThatOnlyANewerForeignKeyReachesActsLast() {
+    createDiamond("owners", "projects", "");
+    client.query("ALTER TABLE owners ADD guest_team_id int REFERENCES teams ON DELETE CASCADE");
+    client.query("UPDATE owners SET team_id = NULL, guest_team_id = 1 WHERE id > 5");
+
+    client.query("DELETE FROM teams");
+
+    assertThat(client.query("SELECT count(*) FROM history")).containsExactly(List.of(5L));
+  }
+
+  @Test
+  @ExpectedFailure("the triggers of an action's rows follow all actions")
+  void deferredReferenceThatALateTriggerAddsToItsDeletedRowGivesNoViolation() {
+    createDiamond(
+        "owners", "projects", "REFERENCES tasks ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED");
+
+    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
+        .isNotEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+  }
+
+  @Test
+  @ExpectedFailure("the BEFORE triggers of an action's rows follow all actions")
+  void handlerOfALateTriggerCatchesNoViolationOfItsDeletedRow() {
+    createDiamond("owners", "projects", "REFERENCES tasks ON DELETE SET NULL");
+    client.query(
+        """
+        CREATE OR REPLACE FUNCTION add_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO history (task_id) VALUES (NEW.id); RETURN NEW;
+          EXCEPTION WHEN foreign_key_violation THEN RETURN NEW; END $$""");
+
+    client.query("DELETE FROM teams");
+
+    assertThat(client.query("SELECT count(*) FROM history")).containsExactly(List.of(20L));
+  }
+
   /** A delete of the team reaches each task through a SET NULL and a CASCADE of the same depth. */
   private void createDiamond(String olderTable, String newerTable, String historyConstraint) {
     client.query("CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1)");
