@@ -256,8 +256,12 @@ class HistoryHandoverTest extends PartitionTestBase {
 
   @Test
   void commitGetsItsTimestampAfterItsExchangeWithTheArbiter() {
-    sendOpenBarrier(partition.createId(), new BarrierArbiter(ABSENT_NODE_ID, 0, 10, 1));
-    Promise<PartitionResponse> vote = partition.send(updateParent(ALONE, 1, 11));
+    // The first exchange delays the second by the arbiter's interval.
+    var arbiter = new BarrierArbiter(ABSENT_NODE_ID, 0, 10, /* intervalMillis= */ 40);
+    sendOpenBarrier(partition.createId(), arbiter);
+    commit(updateParent(ALONE, 1, 11));
+    sendOpenBarrier(partition.createId(), arbiter);
+    Promise<PartitionResponse> vote = partition.send(updateParent(ALONE, 1, 12));
     partition.simulation.runFor(5);
     long exchangeTimestamp = partition.createId().timestamp();
     partition.simulation.runFor(45);
