@@ -1,6 +1,6 @@
 # Where the time goes on 48 machines
 
-The first tables are of 0.4.0, and [the last](#release-050) of 0.5.0.
+The first tables are of 0.4.0, the next of [the speed changes](#after-the-speed-changes), and [the last](#release-050) of 0.5.0.
 
 A model measured commit 870eec85 on 48 four-core servers in three zones, with default settings and TLS: 208 million scattered rows in 4,096 partitions,
 and 16 four-core generators with 480 connections each. It is **one cluster and one run of each phase**. The histograms overstate a percentile by up to 19%.
@@ -68,9 +68,10 @@ Written before the runs. Local nodes cannot answer them, since their packets are
 3. With the code of the release, which has the fixes of the zone's stall: what is that table? Beside a working backup and a recorded history, how long do a zone's loss and
    return and a power loss delay requests, what do the slow ones wait for, and is every cascade confirmed in time? Fewer machines cannot show the barriers and cold leaders of 48.
 
-## Release 0.5.0
+## After the speed changes
 
-Commit 4bb358ef, in the same setting and again **one cluster and one run**, with percentiles interpolated. [Performance](../../docs/performance.md#48-machines) has the latencies, tools and faults.
+Commit 4bb358ef, in the same setting and again **one cluster and one run**, with percentiles interpolated. The mix had a p99 of 248 ms, trees under it took 7.0, 6.2 and 3.2 s, an undo 49 s and the audit 207 s.
+A zone's loss delayed a request by 15 s and its return by 36 s, which may include the next fault. After a power loss the offered rate was served after 60 to 70 s, without a working backup.
 These hosts withheld 0.65 cores instead of 0.18, so no latency is comparable with the first table. [Side by side](../../docs/performance.md#beside-release-040), the mix is as fast as on 0.4.0, and a giant delete takes under half the time.
 
 The mix's p50 was 35 ms. Its limit, counted as before from three bare round trips between idle machines, was 11 ms at 3.7 each. Three under the load took 16 ms.
@@ -115,3 +116,49 @@ Of the 57 barriers above 500 ms, 56 had an arbiter, and 5 expired.
 - **The history missed the zone's loss and the first power loss.** Its setup has about 45 schema changes, which took 2 to 9 s each under the mix, and the power loss then left it on a dead connection. I repeated only the power loss. Start it before the mix.
 - The phases ran as separate commands with the same monitor and summary, since a power loss also kills `scripts/measure-cluster`. That script's new phases have run only on loopback addresses.
 - The clusters had hosts that withheld 0.03 to 0.7 cores. That range moves the p50 by a factor of three, which is more than any change did.
+
+## Release 0.5.0
+
+Commit 764a5787, in the same setting: **one cluster and one run**, with the faults twice. Later commits change triggers, name binding, the save of the metadata image and the reason for one refusal, but no path of the mix.
+[Performance](../../docs/performance.md#48-machines) has the latencies, tools and faults. The hosts again withheld 0.65 cores.
+
+The mix's p50 was 31 ms. Its limit was 7 ms, from three bare round trips of 2.2 ms between idle machines. Three in series took 15 ms under the load.
+
+| Mean cores of a server, of four | The mix | With a giant delete | With the audit | 20 to 50 s after the second power loss | 50 to 80 s |
+|---|--:|--:|--:|--:|--:|
+| Computing and sending: event loops | 0.94 | 1.05 | 0.98 | 1.47 | 1.40 |
+| Computing: workers, RocksDB, the I/O thread, the collector and the compiler | 0.34 | 0.35 | 0.45 | 1.12 | 0.87 |
+| Sending, outside the node | 0.90 | 0.87 | 0.85 | 0.72 | 0.90 |
+| Withheld by the host | 0.65 | 0.66 | 0.66 | 0.40 | 0.44 |
+| Idle, or waiting for the disk | 1.16 | 1.07 | 1.05 | 0.29 | 0.37 |
+| Loops that are runnable and wait for a CPU | 0.71 | 0.75 | 0.77 | 1.21 | 1.15 |
+| Workers likewise | 0.66 | 1.06 | 0.86 | 3.29 | 2.82 |
+
+The disks were busy for 20% of the time. The generators finished their load after 293 s (half), 298 s (90%) and 301 s.
+
+| A delete of 500,000 rows without traffic; the limit is 0.2 s | Half done | 90% | Last | Loops' µs a row | The last server |
+|---|--:|--:|--:|--:|---|
+| The first of these processes | 2.9 s | 3.2 s | 3.2 s | 202 | Its compiler used 0.63 cores |
+| The second | 1.9 s | 2.8 s | 2.8 s | 118 | Its compiler used 0.26 |
+| The third | 1.4 s | 1.4 s | 1.4 s | 92 | No tail |
+
+Under the mix, the delete of 5.4 s ended on a server that read 17 MB/s, with 3.9 workers waiting for a CPU. In the two others, 90% of the servers were done after 1.5 s.
+
+### What still stands in the way
+
+The obstacles of the latency, the saturated rate and the trees are [the same as before](#what-stands-in-the-way). Three bare round trips had a p99 of 70 ms. At saturation about 1.1 cores of a server stayed idle, and 0.4.0 did not run on this cluster.
+
+| Missed figure | Obstacle | Measurement |
+|---|---|---|
+| The offered rate 60 s after a power loss | CPU time, for the compiler and for the workers that fill the memory tier. The disks were hardly read | In windows of 10 s: 0, 7, 22, 27, 29, 44, 47, 48, 57, 61 and 73 thousand requests/s, with 0.3 cores idle. The first time, beside a base: 0, 6, 12, 21, 28, 34, 38, 35, 47, 57 and 49. These are estimated from each request's start and latency bucket |
+| No request above 3 s in a zone's loss | The 32 remaining nodes are overloaded, and some of the new leaders read slowly | In the first 10 s, the logged slow statements spent 4,343 s in their reads, 934 in commits, 736 in partial barriers and 577 in global ones. Three nodes had read delays of 145 to 898 ms, while no loop's delay exceeded 37 ms |
+| The same in its return | Lists that restart, and then take barriers. They are as slow without a fault | In its first 10 s, 956 slow statements had 1,657 read restarts. After 10 s, at most 72 requests in 10 s exceeded 3 s, and the slowest was always a list |
+
+The first history had three wide cascades that no read confirmed within 60 s; the slowest took 111 s. In the three families that I traced, the delete ran in the last 6 s before the power loss, and most reads of the next 90 s timed out or got 40001. No late read found an orphan.
+The second history passed, but partly by chance: one family's reads failed for 70 s too, and its delete had not been acknowledged.
+
+### What went wrong with this measurement
+
+- **The S3 server was full again**, after 12 GB, although all three volume servers had joined. They had the same port numbers, and the master created every volume on its own machine. With other ports it worked. A rehearsal on one machine had not shown that.
+  I had already scheduled the first faults when I saw it, so I repeated them. The first set is reported too.
+- The power loss now takes longer to recover from than at 4bb358ef. That run had no working backup and other hosts, so I cannot say whether the code is slower.
