@@ -60,6 +60,10 @@ final class BlockChanges implements StagedChanges, MigrationJob {
 
   private final Set<WrittenTable> writtenTables = new LinkedHashSet<>(0);
   private boolean lastIsSavepoint = true;
+
+  /** An undone change may have validated rows, which no later write may then precede. */
+  private boolean hasUndoneChanges;
+
   private @Nullable BlockJob job;
 
   BlockChanges(JobClient jobs, Transaction transaction, BlockWorker worker, ColumnRenamer renamer) {
@@ -114,6 +118,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
             _ -> {
               history.subList(savepoint, history.size()).clear();
               history.add(restored);
+              hasUndoneChanges = true;
               lastIsSavepoint = true;
 
               return setCatalog(restored.view());
@@ -131,7 +136,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
 
   @Override
   public boolean isAdditive() {
-    return history.getLast().additive();
+    return !hasUndoneChanges && history.getLast().additive();
   }
 
   @Override

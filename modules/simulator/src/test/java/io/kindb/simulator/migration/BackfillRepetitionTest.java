@@ -148,6 +148,20 @@ class BackfillRepetitionTest extends TwoClientTestBase {
   }
 
   @Test
+  void writeThatARolledBackValidationMissedFollowsTheBackfill() {
+    client.query("BEGIN; SAVEPOINT s; ALTER TABLE rates ADD CHECK (id < 10); ROLLBACK TO s");
+    client.query("ALTER TABLE tasks ADD minutes int;" + BACKFILL);
+    Promise<SqlResult> write =
+        otherClient.execute(
+            "INSERT INTO rates VALUES (10); UPDATE tasks SET hours = 9 WHERE id = 1");
+    simulation.runFor(100);
+    client.query("ALTER TABLE tasks DROP rate_id; COMMIT");
+    simulation.await(write).requireSuccess();
+
+    assertThat(countRows("tasks WHERE id = 1 AND hours = 9 AND minutes = 60")).isEqualTo(1);
+  }
+
+  @Test
   void violationThatNoMissedWriteHasCausedIsReported() {
     client.query(BEGIN + "UPDATE tasks SET minutes = 1 WHERE id <> 7");
     otherClient.query(WRITES);
