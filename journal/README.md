@@ -135,6 +135,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A rolling upgrade spans one release](design/retiring-old-versions.md)
 - [Roles](design/roles.md)
 - [Finding leaders, and queueing for contended rows](design/routing-and-contention.md)
+- [`ReadRetries` and `ROW_LOCKED`](design/row-locks-in-read-retries.md)
 - [Row locks](design/row-locks.md)
 - [Inserts through a saturated node](design/saturated-nodes.md)
 - [What broke between 8 and 1,000 nodes](design/scale.md)
@@ -186,10 +187,12 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 
 ## Bugs
 
+- [An abandoned column lost its values, and the next column showed them](bugs/abandoned-column-left-its-values-to-the-next.md)
 - [A subquery that stopped early kept its reservations](bugs/abandoned-frames-kept-their-memory.md)
 - [An abandoned snapshot delayed a decommission for over 60 s](bugs/abandoned-pin-delayed-decommission.md)
 - [An abort on a restored cluster left the source's slot without a warning](bugs/abort-after-a-restore-left-the-slot-silently.md)
 - [Accepted values broke a dump or its restore](bugs/accepted-values-break-dumps.md)
+- [The order of a row's actions depended on its parents' hash](bugs/action-order-depended-on-the-parents-hash.md)
 - [An action overwrote a reference that had been given to another parent](bugs/action-overwrites-reassigned-reference.md)
 - [A referential action was validated before its BEFORE triggers](bugs/action-was-validated-before-its-triggers.md)
 - [An added index or column failed a locking portal](bugs/added-index-failed-a-locking-portal.md)
@@ -273,16 +276,19 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [IN, simple CASE and NULLIF converted all operands to one type](bugs/common-type-for-all-comparisons.md)
 - [Sorting by a jsonb column blocked the event loop](bugs/comparisons-blocked-the-event-loop.md)
 - [Concurrent deletes of large workspaces exhausted every heap](bugs/concurrent-deletes-exhausted-every-heap.md)
+- [Another session's DROP TRIGGER discarded deferred firings](bugs/concurrent-drop-discarded-deferred-firings.md)
 - [Large deletes that arrived together were all admitted](bugs/concurrent-large-deletes-were-all-admitted.md)
 - [Concurrent bulk inserts exhausted a leader's heap](bugs/concurrent-prepares-exhausted-a-leader.md)
 - [A small correlated subquery got 54000, depending on timing](bugs/concurrent-subqueries-exceeded-memory.md)
 - [Nested NULLIF, CASE or IN over mixed types blocked an event loop](bugs/copied-operand-blocked-loop.md)
 - [A copied store stopped partitions that were shrinking to two replicas](bugs/copied-store-stopped-a-shrinking-partition.md)
+- [A power loss after the start on a copied directory lost the store](bugs/copied-store-was-never-synced.md)
 - [A copy beside an open delete gave 23503](bugs/copy-beside-a-delete-reports-a-violation.md)
 - [A copy that found no row was not checked](bugs/copy-check-skipped-without-writes.md)
 - [The incomplete line of a COPY was not reserved](bugs/copy-line-not-reserved.md)
 - [One large CopyData message with arrays ended a node](bugs/copy-message-exhausted-the-heap.md)
 - [The dump of a line of 34 MB exhausted the heap of a 512 MB node](bugs/copy-of-long-line-exhausted-heap.md)
+- [A copied volume under a read-only root did not start](bugs/copy-under-a-read-only-root-did-not-start.md)
 - [A COPY with a writing trigger failed after a wait or unrelated DDL](bugs/copy-with-a-trigger-failed-after-a-wait.md)
 - [Correlated queries of a large system relation were 7 times slower](bugs/correlated-catalog-queries-recomputed-rows.md)
 - [Thousands of correlated subqueries blocked an event loop](bugs/correlated-subqueries-blocked-the-event-loop.md)
@@ -295,6 +301,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Custom settings exhausted the heap](bugs/custom-settings-exhaust-heap.md)
 - [One cut link kept a node from joining](bugs/cut-link-blocked-admission.md)
 - [Dangling keys exhausted the heap of a dump](bugs/dangling-keys-exhaust-dump-heap.md)
+- [A date template consumed the digits of an unsupported field](bugs/date-template-consumed-an-unsupported-field.md)
 - [DDL after a delete stayed in a deadlock](bugs/ddl-after-delete-stayed-in-deadlock.md)
 - [DDL closed its transaction's portals](bugs/ddl-closed-open-portals.md)
 - [DDL outside a block ignored lock_timeout](bugs/ddl-ignores-lock-timeout.md)
@@ -334,6 +341,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [DISTINCT omitted rows at the memory limit](bugs/distinct-dropped-refused-rows.md)
 - [Diverged histories shared a term](bugs/diverged-histories-shared-a-term.md)
 - [The steps for diverged replicas gave no dump](bugs/divergence-discarded-the-second-history.md)
+- [The procedure for diverged replicas could omit the wrong node](bugs/divergence-procedure-omitted-the-wrong-node.md)
 - [A DO block used the column types of a stale catalog](bugs/do-block-used-stale-column-types.md)
 - [ON CONFLICT DO NOTHING was refused for the size of the rows that it skipped](bugs/do-nothing-held-skipped-rows.md)
 - [A domain's CHECK stopped a restore](bugs/domain-check-stopped-a-restore.md)
@@ -367,6 +375,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An early heartbeat blamed a node for the congestion of all links](bugs/early-heartbeat-blamed-a-node-for-congestion.md)
 - [An early trigger of a cascaded row found no children](bugs/early-trigger-of-a-cascaded-row-found-no-children.md)
 - [An early AFTER trigger that corrected its own row got 23503](bugs/early-trigger-on-its-own-table-gave-false-violation.md)
+- [An early trigger turned a missing parent into 40001](bugs/early-trigger-turned-a-violation-into-40001.md)
 - [The early AFTER triggers of all rows overtook the later ones](bugs/early-triggers-overtook-later-ones.md)
 - [An empty query ended a pipeline without its commit](bugs/empty-query-did-not-commit.md)
 - [The end marker failed on overlayfs](bugs/end-marker-failed-on-overlayfs.md)
@@ -383,6 +392,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Some extreme expressions differ from PostgreSQL 15](bugs/extreme-expressions-differ.md)
 - [A failed COMMIT left its block open](bugs/failed-commit-left-its-block-open.md)
 - [A failed finish lost the source's later writes](bugs/failed-finish-lost-later-writes.md)
+- [One failed save of the image blocked all DDL](bugs/failed-image-save-blocked-all-ddl.md)
 - [A failed restore or an aborted import dropped the target's own definitions](bugs/failed-load-dropped-existing-definitions.md)
 - [Opening a damaged store deleted its table files](bugs/failed-open-deleted-table-files.md)
 - [A failed rebuild left a non-unique search index in use](bugs/failed-rebuild-left-a-search-index-in-use.md)
@@ -390,6 +400,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A failed start created an empty storage directory](bugs/failed-start-created-storage.md)
 - [A start without the WAL spoiled the store](bugs/failed-start-spoiled-store.md)
 - [A failed statement left a whole row in its idle transaction](bugs/failed-statement-retained-its-row.md)
+- [A failed `backup stop` later ended the backup of a half-upgraded cluster](bugs/failed-stop-ended-a-half-upgraded-backup.md)
 - [COMMIT gave a false 23503 after the row of a UNIQUE key was replaced](bugs/false-violation-after-unique-key-is-replaced.md)
 - [COMMIT gave a false 23503 for a row that the block's own cascade deletes](bugs/false-violation-for-cascaded-row.md)
 - [A fill beside a wide added default gets 54000 (open)](bugs/fill-beside-a-wide-added-default.md)
@@ -407,6 +418,8 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Losing the first schema change after an upgrade marked every table as incomplete](bugs/first-lost-change-after-an-upgrade-marked-every-table.md)
 - [Some large floats were printed with other digits than in PostgreSQL](bugs/float-text-at-a-midpoint.md)
 - [Flyway's `clean` failed if the schema had a function](bugs/flyway-clean-fails-with-a-function.md)
+- [`backup start --force` succeeded although the backup could not continue](bugs/forced-start-succeeded-without-a-backup.md)
+- [The foreign keys of several rows ran at one point between their triggers](bugs/foreign-keys-ran-at-one-point-between-triggers.md)
 - [A node deleted files in the `tmp/` of a directory that was not its own](bugs/foreign-temporary-files-deleted.md)
 - [A full replica identity lacked a column that its block dropped](bugs/full-identity-lacked-a-column-that-its-block-dropped.md)
 - [A FULL JOIN evaluated a volatile condition twice](bugs/full-join-evaluates-a-volatile-condition-twice.md)
@@ -419,6 +432,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A function's rows had more values than its query has columns](bugs/function-rows-kept-hidden-columns.md)
 - [A function saw the referential actions of its statement's earlier rows](bugs/function-saw-the-actions-of-earlier-rows.md)
 - [A function that wrote its statement's table saw the earlier rows' referential actions](bugs/function-that-writes-its-table-saw-early-actions.md)
+- [A generated OID stopped the restore of a dump](bugs/generated-oid-stopped-a-restore.md)
 - [The terms of large documents blocked event loops](bugs/gin-terms-blocked-event-loops.md)
 - [A role read a table on which it never had a privilege](bugs/grant-applied-to-namesake.md)
 - [GRANT and REVOKE counted as altering their table](bugs/grant-counted-as-altering-its-table.md)
@@ -435,6 +449,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Held notices halted the node](bugs/held-notices-halted-the-node.md)
 - [A huge commit was applied in one task](bugs/huge-commit-was-applied-in-one-task.md)
 - [A huge delete lost its row locks in a pause](bugs/huge-delete-lost-its-locks-in-a-pause.md)
+- [A destination that hung blocked the next backup](bugs/hung-destination-blocked-the-next-backup.md)
 - [A serial column that becomes an identity no longer owns its old sequence (open)](bugs/identity-disowns-the-serial-sequence.md)
 - [An idle connection was ended after a failed COPY](bugs/idle-connection-ended-after-a-failed-copy.md)
 - [Idle held cursors made the sorts of other sessions fail (partly open)](bugs/idle-held-cursors-refused-sorts.md)
@@ -468,7 +483,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A join read and locked one row many times](bugs/join-locked-a-row-many-times.md)
 - [A DELETE that waited in a joined key lookup deleted inserted rows](bugs/joined-lock-deleted-inserted-rows.md)
 - [A node that joined during an adoption exited as removed](bugs/joined-node-exited-during-an-adoption.md)
-- [A catch-up within a joined transaction can be applied twice](bugs/joined-transaction-repeats-a-catch-up.md)
+- [A catch-up within a joined transaction was applied twice](bugs/joined-transaction-repeats-a-catch-up.md)
 - [Joins over key lists of wide rows were refused](bugs/joins-over-wide-key-lists-were-refused.md)
 - [A waiting lookup by key did not skip a replacement after several schema changes](bugs/key-lookup-forgets-row-after-schema-changes.md)
 - [FOR KEY SHARE skipped updated rows after deleted ones](bugs/key-share-probe-skipped-rows.md)
@@ -477,8 +492,10 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A child's new primary key locked its parent](bugs/key-update-of-a-child-locked-its-parent.md)
 - [A kill during a start deleted the restart record](bugs/kill-during-start-deleted-the-restart-record.md)
 - [A workspace of 500,000 rows could not be deleted on a real schema](bugs/large-cascade-in-a-transaction-was-refused.md)
+- [A large cascade failed a stream at an unrelated rewrite](bugs/large-cascade-joined-unrelated-rewrites.md)
 - [A large catalog or schema change ended every node, again at each start](bugs/large-catalog-crash-loop.md)
 - [A large commit over a slow link failed](bugs/large-commit-over-a-slow-link.md)
+- [Large commits wait for a degraded follower](bugs/large-commits-waited-for-a-degraded-follower.md)
 - [A large migration left a gap in a healthy backup](bugs/large-migration-left-backup-gap.md)
 - [A transaction through a large node ended the smaller ones](bugs/large-node-exhausts-small-nodes.md)
 - [A large partition overflowed a new node](bugs/large-partition-overflowed-a-new-node.md)
@@ -526,6 +543,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A lookup of an absent row deadlocked with LOCK TABLE](bugs/lookup-of-absent-row-deadlocks.md)
 - [Each range lookup copied the transaction's own rows](bugs/lookups-copied-the-transactions-rows.md)
 - [A node with lossy links kept its leaderships for over 5 s](bugs/lossy-node-detected-late.md)
+- [Lost row locks hid the table lock that had ended them](bugs/lost-locks-hid-a-table-lock.md)
 - [A lost release kept a cascade permit for 60 s](bugs/lost-release-keeps-a-cascade-permit.md)
 - [Losing a replacement node stopped partitions for good](bugs/lost-replacement-stopped-partitions.md)
 - [A waiter evaluated its subqueries at a new snapshot](bugs/lost-snapshot-changed-a-subquery.md)
@@ -533,6 +551,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A member that knew no current address never reconnected](bugs/members-ignored-join-addresses.md)
 - [Closer accounting refused work that 0.2.0 accepted](bugs/memory-accounting-refused-accepted-work.md)
 - [A large migration invalidated every slot](bugs/migration-invalidated-slots.md)
+- [A missed write copied rows without the new column](bugs/missed-write-copied-rows-without-the-new-column.md)
 - [A write that a backfill missed read the rows from before the block](bugs/missed-write-read-the-rows-before-the-block.md)
 - [A write that a backfill missed used a replaced view or an older overload](bugs/missed-write-used-a-replaced-view.md)
 - [Five more writes beside an online backfill had no serial order](bugs/missed-writes-had-no-serial-order.md)
@@ -549,15 +568,18 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A new foreign key failed a slow DELETE at its commit](bugs/new-foreign-key-failed-a-slow-delete.md)
 - [A new leader ignored the narrowing of a sequence](bugs/new-leader-missed-a-narrowing.md)
 - [New limits refused definitions of 0.2.0](bugs/new-limits-refused-stored-definitions.md)
-- [A child with a new reference follows its parent in a joined transaction](bugs/new-reference-reordered-a-joined-child.md)
+- [A child with a new reference followed its parent in a joined transaction](bugs/new-reference-reordered-a-joined-child.md)
 - [`nextval` beside a set-returning call leaves no gaps](bugs/nextval-beside-set-returning-call.md)
 - [nextval passed the bound of a concurrent narrowing](bugs/nextval-passed-a-narrowed-bound.md)
 - [A backup took no base after a clock step](bugs/no-base-after-clock-step.md)
 - [DDL that changed nothing left the following copy unchecked](bugs/no-op-alter-skips-copy-check.md)
 - [A stopping node waited for a backup destination that hangs](bugs/node-stop-waited-for-the-destination.md)
+- [NOT EXISTS scanned its table for each row](bugs/not-exists-scanned-for-each-row.md)
 - [During an upgrade, an old node missed rows in an expression index](bugs/old-node-missed-new-index-entries.md)
 - [A node that was behind accepted an old password](bugs/old-password-accepted.md)
 - [Steady writes failed every attempt of a migration](bugs/online-backfill-failed-every-attempt.md)
+- [Open differences from PostgreSQL's regression suite](bugs/open-differences-from-the-regression-suite.md)
+- [Open gaps in the order of a row's actions](bugs/open-gaps-in-the-order-of-actions.md)
 - [An open insert got another parent when a migration renumbered its parents](bugs/open-insert-misses-a-renumbering.md)
 - [A write that was uncommitted at LOCK TABLE escaped the migration](bugs/open-write-passes-lock-table.md)
 - [Operators and plans retained large values without a reservation](bugs/operators-retained-unreserved-values.md)
@@ -593,6 +615,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Two results of `gen_random_uuid()` predicted the next](bugs/predictable-uuids.md)
 - [Prefix `~` took a whole infix expression as its operand](bugs/prefix-operator-precedence.md)
 - [Drivers' statement caches and small cursors exhausted the heap](bugs/prepared-statements-exhaust-heap.md)
+- [Prepares in transit exhausted a leader's heap](bugs/prepares-in-transit-exhausted-a-leader.md)
 - [A delete's probe had no answer once its rows exceeded the cache](bugs/probe-cache-overflows.md)
 - [A delete's probe visited a row once for each path to it](bugs/probe-followed-every-path.md)
 - [A filter on a sorted, locking subquery lost its columns' types](bugs/pushed-filter-loses-column-types.md)
@@ -611,6 +634,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A background error from which RocksDB had recovered halted the node later](bugs/recovered-background-error-halts-node.md)
 - [A recovery waits for a removed node](bugs/recovery-awaits-a-removed-node.md)
 - [Updates of a foreign-key column starved the writes below that row](bugs/reference-updates-starve-ancestor-checks.md)
+- [A refused table copy and a failing apply worker blocked each other](bugs/refused-copy-and-apply-worker-blocked-each-other.md)
 - [A refused decommission removed a node](bugs/refused-decommission-removes-a-node.md)
 - [A refused BEFORE DELETE trigger gave a false violation](bugs/refused-delete-trigger-gave-false-violation.md)
 - [A refused Parse kept the previous unnamed statement](bugs/refused-parse-kept-the-unnamed-statement.md)
@@ -635,6 +659,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A copy after LOCK TABLE read a snapshot from before the lock](bugs/repeatable-read-copy-after-lock-loses-rows.md)
 - [REPEATABLE READ forgot a conflict after 5 s](bugs/repeatable-read-forgets-conflict.md)
 - [A repeated backfill followed its block's later statements](bugs/repeated-backfill-followed-later-statements.md)
+- [A repeated backfill ignored a validation that was rolled back](bugs/repeated-backfill-ignored-a-rolled-back-validation.md)
 - [A repeated init gave the cluster two ids](bugs/repeated-init-splits-the-cluster-id.md)
 - [A repeated parameter took another type than in PostgreSQL](bugs/repeated-parameter-took-another-type.md)
 - [A repeated ROLLBACK TO reversed nothing, and later writes vanished](bugs/repeated-rollback-to-loses-writes.md)
@@ -679,12 +704,14 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Putting discarded stores back destroyed partitions](bugs/returning-stores-destroyed-partitions.md)
 - [A reused key preceded the children of its former row](bugs/reused-key-preceded-the-children-of-its-row.md)
 - [A revoked role read system relations](bugs/revoked-role-read-system-relations.md)
+- [A rewrite deleted its source before any image was saved](bugs/rewrite-deleted-its-source-before-any-image-was-saved.md)
 - [A rewrite in a block discarded deferred checks](bugs/rewrite-drops-deferred-checks.md)
 - [ROLLBACK TO closed a portal that was bound before its savepoint](bugs/rollback-closed-an-older-portal.md)
 - [Some rollbacks passed as a restart](bugs/rollback-passes-as-restart.md)
 - [ROLLBACK TO restored a delete under a foreign key that was added since](bugs/rollback-restores-writes-past-a-migration.md)
 - [ROLLBACK TO ignored cancel requests](bugs/rollback-to-ignores-cancel.md)
 - [After ROLLBACK TO, a cursor returned rows that its block had deleted](bugs/rollback-undid-a-cursors-cascade.md)
+- [A rolled-back gateway reported its predecessor's commits as resolved](bugs/rolled-back-gateway-resolved-earlier-commits.md)
 - [An Execute with a row limit locked every row](bugs/row-limit-locked-every-row.md)
 - [An Execute with a row limit ran `nextval` and `set_config` for later rows](bugs/row-limit-made-calls-for-later-rows.md)
 - [A row limit skips the calls below DISTINCT (open)](bugs/row-limit-skipped-calls-below-distinct.md)
@@ -817,6 +844,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A truncated WAL of 0.2.0 is not detected (open)](bugs/truncated-wal-of-release-3-is-not-detected.md)
 - [The procedure for a truncated WAL often did not start the store](bugs/truncated-wal-procedure-failed.md)
 - [A node with a truncated WAL voted](bugs/truncated-wal-votes.md)
+- [Two mutations of the barriers' arbiters survived](bugs/two-arbiter-mutations-survived.md)
 - [Two foreign keys fired a row's trigger once](bugs/two-foreign-keys-fired-one-trigger.md)
 - [A cascade with two paths to its rows exhausted every heap](bugs/two-path-cascade-exhausted-every-heap.md)
 - [Two restored voters of five counted each other's reports](bugs/two-restored-voters-counted-each-other.md)
@@ -851,7 +879,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An UPDATE by key ignored a condition beside a LIKE](bugs/update-by-key-ignores-a-conjunct.md)
 - [An UPDATE by key skipped a CHECK that depends on the time or a setting](bugs/update-by-key-skips-a-stable-check.md)
 - [ON UPDATE CASCADE moved a row twice when keys were shifted](bugs/update-cascade-applied-twice.md)
-- [ON UPDATE CASCADE fires a BEFORE trigger too late](bugs/update-cascade-fires-a-trigger-too-late.md)
+- [ON UPDATE CASCADE fired a BEFORE trigger too late](bugs/update-cascade-fires-a-trigger-too-late.md)
 - [UPDATE OF a generated column never fired](bugs/update-of-generated-column-skipped-trigger.md)
 - [An updated child followed its parent in a joined transaction](bugs/updated-child-followed-its-reused-parent.md)
 - [After the upgrade, stored expressions disagreed with their index entries](bugs/upgrade-changed-stored-expressions.md)

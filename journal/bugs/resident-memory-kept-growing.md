@@ -29,3 +29,13 @@ The cache still rises while the current files are read, and falls at their compa
 
 **The soak with the fix.** At 300 requests/s, the three nodes averaged 716, 735 and 752 MiB in minutes 45 to 60, and about 728, 749 and 763 in minutes 105 to 114. That is 0.2 MiB a minute, where it had been 0.3, from a level about 70 MiB lower. **It is not flat.**
 In the largest node, anonymous memory rose by 9 MiB in the second hour, and the block cache by 10. I did not break the other two down.
+
+**A second soak**, of 441189ee with the same load, also sampled the Java heap's resident size. These are the slopes of minutes 60 to 119, in MiB a minute. The criterion for flat, 0.05, was written first.
+
+| Node | Resident | Block cache | Java heap | Remainder | Of that: `malloc` in use; compiled code and metaspace |
+|---|--:|--:|--:|--:|---|
+| 0 | 0.159 | 0.042 | 0.000 | 0.118 | 0.019; 0.027 |
+| 1 | 0.074 | 0.058 | 0.000 | 0.017 | 0.018; 0.004 |
+| 2 | 0.049 | 0.083 | 0.002 | -0.036 | 0.012; 0.009 |
+
+**It is still not flat, and my explanation by the block cache is wrong for node 0.** Its remainder may be memory that `malloc` keeps after the cache has freed it, but that was not measured. All 943,590 rows were right.

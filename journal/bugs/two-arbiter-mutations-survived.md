@@ -8,3 +8,5 @@
 So that one names a scripted test: a commit's timestamp must exceed one that was drawn while its exchange was pending.
 
 **Test.** `HistoryHandoverTest.commitGetsItsTimestampAfterItsExchangeWithTheArbiter`.
+
+**Wrong guess.** Its first version expected a call to an absent arbiter to wait for its timeout. That call fails at once, so the test delays the exchange by the arbiter's interval.

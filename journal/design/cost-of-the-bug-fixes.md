@@ -46,3 +46,8 @@ In [three earlier series](hop-latency.md#one-machine) the new build's first run 
 | p99 at 40,000, ms | 7.8; 5.7; 6.8 | 9.2; 4.4; 9.3 |
 
 The first run of both builds is the slowest, which points to the fresh machine. But the new build again loses more, 16% against 9%, so that is not the whole explanation. After it the new build is 4 to 5% faster.
+
+## The release's code
+
+A fifth series had 0.4.0 first, then PostgreSQL, then af77b578. [Performance](../../docs/performance.md#one-machine) has its figures. The medians of the saturated rate were 79,900 and 79,200 requests/s, and PostgreSQL's 57,800.
+So all fixes together cost the mix nothing that three runs can show. The new build's first run was again its slowest, and 0.4.0's was its fastest, so the fresh machine does not explain that.

@@ -119,7 +119,7 @@ Of the 57 barriers above 500 ms, 56 had an arbiter, and 5 expired.
 
 ## Release 0.5.0
 
-Commit 764a5787, in the same setting: **one cluster and one run**, with the faults twice. Later commits change triggers, name binding, the save of the metadata image and the reason for one refusal, but no path of the mix.
+Commit 764a5787, in the same setting: **one cluster and one run**, with the faults twice. Later commits change triggers, name binding, one case of backfills, the save of the metadata image and the reason for one refusal, but no path of the mix.
 [Performance](../../docs/performance.md#48-machines) has the latencies, tools and faults. The hosts again withheld 0.65 cores.
 
 The mix's p50 was 31 ms. Its limit was 7 ms, from three bare round trips of 2.2 ms between idle machines. Three in series took 15 ms under the load.
@@ -134,7 +134,7 @@ The mix's p50 was 31 ms. Its limit was 7 ms, from three bare round trips of 2.2 
 | Loops that are runnable and wait for a CPU | 0.71 | 0.75 | 0.77 | 1.21 | 1.15 |
 | Workers likewise | 0.66 | 1.06 | 0.86 | 3.29 | 2.82 |
 
-The disks were busy for 20% of the time. The generators finished their load after 293 s (half), 298 s (90%) and 301 s.
+The disks were busy for 20% of the time. The generators finished their load after 289 s (half), 298 s (90%) and 301 s.
 
 | A delete of 500,000 rows without traffic; the limit is 0.2 s | Half done | 90% | Last | Loops' µs a row | The last server |
 |---|--:|--:|--:|--:|---|
