@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kindb",
     description = "A partitioned SQL database that enforces foreign keys across machines.",
-    version = "KinDB 0.5.0",
+    version = "KinDB 0.6.0",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterCommand.class,

@@ -20,7 +20,7 @@ public final class ClusterVersion {
   public static final int OLDEST = 4;
 
   /** The newest version that this release defines. */
-  public static final int LATEST = 6;
+  public static final int LATEST = 7;
 
   private record RemovalListener(int maxAnnouncedVersion, Runnable action) {}
 

@@ -85,7 +85,7 @@ public final class ClusterRun {
         scenario.runsAllWorkloads() && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
     int clusterVersion =
         scenario == Scenario.FAULTS && seed % 4 == 0
-            ? (seed % 8 == 4 ? ClusterVersion.OLDEST : ClusterVersion.LATEST - 1)
+            ? ClusterVersion.LATEST - 1
             : ClusterVersion.LATEST;
     cluster =
         SimulatedCluster.startWithReplicas(

@@ -37,13 +37,13 @@ class DeleteListTest {
 
   @Test
   void clusterOfThePreviousVersionListsAllRoots() {
-    var cluster = SimulatedCluster.startInVersion(1, 3, 8, ClusterVersion.LATEST - 1);
+    var cluster = SimulatedCluster.startInVersion(1, 3, 8, 5);
 
     assertThat(deleteRows(cluster).query(SUMS)).hasToString(EXPECTED_SUMS);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {ClusterVersion.LATEST - 1, ClusterVersion.LATEST})
+  @ValueSource(ints = {5, ClusterVersion.LATEST})
   void lowerBoundOnRowCountSelectsTheSameRowsAsAnyOtherCondition(int clusterVersion) {
     SimulatedConnection client =
         deleteRows(SimulatedCluster.startInVersion(1, 3, 8, clusterVersion));

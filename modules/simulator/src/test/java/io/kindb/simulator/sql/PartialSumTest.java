@@ -27,7 +27,7 @@ class PartialSumTest {
           "SELECT sum(id) FROM %s GROUP BY label HAVING min(id) > 1 ORDER BY 1");
 
   @ParameterizedTest
-  @ValueSource(ints = {ClusterVersion.LATEST - 1, ClusterVersion.LATEST})
+  @ValueSource(ints = {5, ClusterVersion.LATEST})
   void resultsEqualThoseOfWholeRows(int clusterVersion) {
     SimulatedConnection client = loadRows(SimulatedCluster.startInVersion(1, 3, 4, clusterVersion));
 
