@@ -91,6 +91,30 @@ class TenantQueryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysOfALimitedSubqueryAreLookedUp(boolean hasStatistics) {
+    if (!hasStatistics) {
+      ignoreStatistics();
+    }
+    for (int firstId = 0; firstId < 500; firstId += 100) {
+      insertWorkspaces(firstId, firstId + 99);
+    }
+    for (String query :
+        List.of(
+            "SELECT * FROM tasks WHERE id = (SELECT id FROM tasks ORDER BY id DESC LIMIT 1)",
+            "SELECT * FROM tasks WHERE id IN (SELECT task_id FROM comments ORDER BY body LIMIT 9)",
+            "DELETE FROM tasks WHERE id IN (SELECT id FROM tasks ORDER BY id LIMIT 10)",
+            "DELETE FROM tasks WHERE id IN (SELECT id FROM tasks WHERE priority = 1 LIMIT 100)",
+            "DELETE FROM tasks WHERE id = ANY (ARRAY(SELECT id FROM tasks ORDER BY id LIMIT 10))",
+            "DELETE FROM tasks WHERE id = (SELECT id FROM tasks ORDER BY owner_id LIMIT 1 FOR UPDATE SKIP LOCKED)",
+            "UPDATE tasks SET priority = 0 WHERE id IN (SELECT id FROM tasks WHERE priority IS NULL ORDER BY id LIMIT 10)")) {
+      assertThat(client.executeQuery("EXPLAIN " + query).toString())
+          .as(query)
+          .contains("Key Lookup using tasks_pkey on tasks");
+    }
+  }
+
   /** Without statistics, the set of a large tenant is expected to be as small as any other. */
   @Test
   void semiJoinSurvivesASetThatExceedsTheMemory() {

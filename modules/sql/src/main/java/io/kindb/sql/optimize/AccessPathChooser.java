@@ -87,8 +87,17 @@ final class AccessPathChooser {
                             .intersects(node.getColumns()))
             .limit(MAX_COMPARED_UNION_COUNT)
             .map(disjunction -> createUnion(restrictions, disjunction));
-    return selectCheapest(
-        Stream.concat(Stream.of(chooseIndex(restrictions, order)), unions).toList(), order);
+    Choice best =
+        selectCheapest(
+            Stream.concat(Stream.of(chooseIndex(restrictions, order)), unions).toList(), order);
+    // A path that does not apply a subquery leaves it to a filter, so its cost decides nothing.
+    return new Choice(
+        best.path,
+        best.appliedConjuncts,
+        best.order,
+        context
+            .addSubqueryCosts(best.estimate.withRowCount(1), best.appliedConjuncts)
+            .withRowCount(best.estimate.rowCount()));
   }
 
   private Choice selectCheapest(List<Choice> choices, DesiredOrder order) {
@@ -222,9 +231,7 @@ final class AccessPathChooser {
           applied,
           new OrderMatcher.Match(
               ScanRange.Order.UNORDERED, isOrdered ? Presort.COMPLETE : Presort.NONE, null),
-          context
-              .addSubqueryCosts(new Estimate(1, keyCount * Estimate.KEY_COST, 0), applied)
-              .withRowCount(keyCount));
+          new Estimate(1, keyCount * Estimate.KEY_COST, 0).withRowCount(keyCount));
     }
     int nextColumnId = prefixLength < columns.size() ? columns.get(prefixLength).id() : -1;
     IndexScan.Bound lowerBound = applyBound(restrictions.findLowerBound(nextColumnId), applied);
@@ -258,9 +265,7 @@ final class AccessPathChooser {
                         ? Estimate.PARTITION_COST * context.getSchema().getPartitionCount()
                         : 0))
             + rowCount * getRowCost(scan);
-    return context
-        .addSubqueryCosts(new Estimate(1, cost, isUnique ? 0 : Estimate.SKEW_COST), applied)
-        .withRowCount(rowCount);
+    return new Estimate(1, cost, isUnique ? 0 : Estimate.SKEW_COST).withRowCount(rowCount);
   }
 
   private static double getRowCost(IndexScan scan) {

@@ -1,6 +1,7 @@
 package io.kindb.sql.optimize;
 
 import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.LogicalPlan.AggregateNode;
 import io.kindb.sql.logical.LogicalPlan.AppendNode;
@@ -67,15 +68,7 @@ final class NodeEstimator {
       case ProjectNode node ->
           context.addSubqueryCosts(estimateNode(node.input()), node.expressions());
       case SortNode node -> processRows(node.input(), 1);
-      case LimitNode node -> {
-        Estimate input = estimateNode(node.input());
-        yield input.withRowCount(
-            Math.min(
-                input.rowCount(),
-                node.count() instanceof BoundConstant(Long count, _, _)
-                    ? count.doubleValue()
-                    : LIMIT_ROW_COUNT));
-      }
+      case LimitNode node -> estimateLimit(node);
       case DistinctNode node -> processRows(node.input(), 1);
       case AggregateNode node ->
           processRows(node.input(), node.keys().isEmpty() ? 0 : 1 / ROWS_PER_GROUP);
@@ -90,6 +83,24 @@ final class NodeEstimator {
       case UpdateNode node -> processRows(node.source(), 1);
       case DeleteNode node -> processRows(node.source(), 1);
     };
+  }
+
+  /** An input that streams is read only up to the last row that is returned. */
+  private Estimate estimateLimit(LimitNode node) {
+    Estimate input = estimateNode(node.input());
+    double rowCount = Math.min(input.rowCount(), estimateCount(node.count(), input.rowCount()));
+    double readFraction =
+        optimizer.streamsRows(node.input())
+            ? Math.min(1, (rowCount + estimateCount(node.offset(), 0)) / input.rowCount())
+            : 1;
+    return new Estimate(1, input.cost() * readFraction, input.fixedCost()).withRowCount(rowCount);
+  }
+
+  private static double estimateCount(BoundExpression count, double countOfNull) {
+    if (count instanceof BoundConstant constant) {
+      return constant.value() instanceof Long value ? Math.max(0, value) : countOfNull;
+    }
+    return LIMIT_ROW_COUNT;
   }
 
   private static Estimate estimateComputedRows(double rowCount) {

@@ -220,6 +220,19 @@ public final class Optimizer {
             });
   }
 
+  /** Returns whether the first rows of {@code plan} are returned before its last are read. */
+  boolean streamsRows(LogicalPlan plan) {
+    return switch (plan) {
+      case ProjectNode node -> streamsRows(node.input());
+      case FilterNode node -> streamsRows(node.input());
+      case LockRowsNode node -> streamsRows(node.input());
+      case DistinctNode node -> streamsRows(node.input());
+      case SortNode node -> node.isBlockOrder() && hasBlockOrder(node.input());
+      case JoinBlock block -> block.tree() instanceof JoinTree.Stored || hasBlockOrder(block);
+      default -> false;
+    };
+  }
+
   private boolean hasBlockOrder(LogicalPlan plan) {
     return switch (plan) {
       case ProjectNode node -> hasBlockOrder(node.input());
