@@ -217,4 +217,9 @@ public record Column(
   public boolean isVisible() {
     return state == ElementState.PUBLIC && !hidden;
   }
+
+  /** Returns the enums that this column's default can name. Its own copy of one comes first. */
+  public List<EnumType> listDefaultTypes(List<EnumType> databaseTypes) {
+    return Stream.concat(Stream.ofNullable(type.enumType()), databaseTypes.stream()).toList();
+  }
 }

@@ -73,6 +73,9 @@ public enum ClusterFeature {
   /** Heartbeats report diverged replicas, so that a rolled-back node keeps its store. */
   DIVERGENCE_REPORTS(6),
 
+  /** A default can name an enum that is not the type of its column. */
+  ENUM_DEFAULTS(7),
+
   /** Columns of inet and oid, and stored calls of functions such as to_char. */
   EXPRESSION_ADDITIONS(5),
 

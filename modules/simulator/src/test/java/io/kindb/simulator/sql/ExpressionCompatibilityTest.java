@@ -28,7 +28,6 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("the whole row of a table takes the column names of its alias")
   void wholeRowOfATableKeepsItsColumnNames() {
     client.executeQuery("CREATE TABLE points (a int); INSERT INTO points VALUES (1)");
 
@@ -36,34 +35,9 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a skipped local time takes the offset before the transition, also for MSK")
   void abbreviationHasItsNewOffsetInASkippedHour() {
     assertThat(client.queryValue("SELECT timestamptz '2011-03-27 02:00 MSK' AT TIME ZONE 'UTC'"))
         .isEqualTo("2011-03-26 22:00:00");
-  }
-
-  @Test
-  @ExpectedFailure("GROUPING is bound only in the query that has the GROUP BY")
-  void groupingInASubqueryRefersToTheEnclosingQuery() {
-    assertThatCode(
-            () ->
-                client.executeQuery(
-                    "SELECT (SELECT grouping(a)) FROM (VALUES (1)) v (a) GROUP BY ROLLUP (a)"))
-        .doesNotThrowAnyException();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "(SELECT grouping(a))",
-        "(SELECT (SELECT grouping(a)))",
-        "(SELECT 1 WHERE grouping(a) = 0)",
-        "(SELECT grouping(a) GROUP BY a)"
-      })
-  void groupingOfAnEnclosingQueryIsRefused(String subquery) {
-    String query = "SELECT %s FROM (VALUES (1)) v (a) GROUP BY ROLLUP (a)".formatted(subquery);
-
-    assertFails(SqlState.FEATURE_NOT_SUPPORTED, () -> client.executeQuery(query));
   }
 
   @Test
@@ -90,7 +64,6 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a view binds GROUPING in the subquery that contains the call")
   void groupingInASubqueryOfAViewRefersToTheEnclosingQuery() {
     client.executeQuery(
         """

@@ -37,6 +37,13 @@ record FunctionCallBinder(
       SqlType target = ModifiedType.resolve(TypeName.of(name), List::of).type();
       return coercer.coerceByCall(arguments.getFirst(), target);
     }
+    if (arguments.size() == 1
+        && registry.getScalarFunctions(name).isEmpty()
+        && arguments.getFirst().type().isRow()
+        && arguments.getFirst().type().getFields().stream()
+            .anyMatch(field -> field.name().equals(name))) {
+      return RowValues.selectField(arguments.getFirst(), name);
+    }
     return calls.resolveCall(name, arguments);
   }
 

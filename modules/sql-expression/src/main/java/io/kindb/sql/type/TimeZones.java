@@ -60,8 +60,8 @@ public final class TimeZones {
   public static long convertToInstant(long local, String name) {
     ZoneId zone = getZone(name);
     long instant = DateTimes.convertToInstant(local, zone);
-    return isMoscowStandardTime(name, zone, instant)
-        ? DateTimes.convertToInstant(local, MOSCOW_OFFSET)
+    return isMoscowAbbreviation(name)
+        ? DateTimes.convertToInstant(local, getMoscowOffset(zone, instant))
         : instant;
   }
 
@@ -69,7 +69,7 @@ public final class TimeZones {
   public static long convertToLocal(long instant, String name) {
     ZoneId zone = getZone(name);
     return DateTimes.convertToLocal(
-        instant, isMoscowStandardTime(name, zone, instant) ? MOSCOW_OFFSET : zone);
+        instant, isMoscowAbbreviation(name) ? getMoscowOffset(zone, instant) : zone);
   }
 
   /**
@@ -127,17 +127,19 @@ public final class TimeZones {
     return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? totalSeconds : -totalSeconds);
   }
 
+  private static boolean isMoscowAbbreviation(String name) {
+    return name.equalsIgnoreCase("MSK");
+  }
+
   /**
-   * Returns whether {@code name} is MSK outside 2011 to 2014, when it meant four hours. Unlike the
-   * other abbreviations that follow a zone, it never includes that zone's summer time.
+   * MSK means three hours, and from 2011 to 2014 four. Unlike the other abbreviations that follow a
+   * zone, it never includes that zone's summer time.
    */
-  private static boolean isMoscowStandardTime(String name, ZoneId zone, long instant) {
+  private static ZoneOffset getMoscowOffset(ZoneId zone, long instant) {
     long unixSeconds =
         Math.floorDiv(instant, DateTimes.MICROS_PER_SECOND) + DateTimes.EPOCH_UNIX_SECONDS;
-    return name.equalsIgnoreCase("MSK")
-        && !zone.getRules()
-            .getStandardOffset(Instant.ofEpochSecond(unixSeconds))
-            .equals(ZoneOffset.ofHours(4));
+    ZoneOffset offset = zone.getRules().getStandardOffset(Instant.ofEpochSecond(unixSeconds));
+    return offset.equals(ZoneOffset.ofHours(4)) ? offset : MOSCOW_OFFSET;
   }
 
   private static String formatPosixOffset(long eastSeconds) {

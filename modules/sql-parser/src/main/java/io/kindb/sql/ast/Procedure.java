@@ -33,7 +33,7 @@ public sealed interface Procedure {
     /**
      * A type by its name. {@code qualifiedName} is set if that has a schema, and may be a table's.
      */
-    record Named(@Nullable QualifiedName qualifiedName, TypeName name) implements VariableType {}
+    record Named(TypeName name) implements VariableType {}
 
     /** {@code names%TYPE}, of a column or a variable. */
     record Copied(List<String> names) implements VariableType {}

@@ -22,14 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts names, lists of names and integer constants. */
 final class NameConverter {
-  private static final List<String> SCHEMA_NAMES =
-      List.of("public", "pg_catalog", "information_schema", "kindb");
-
   private NameConverter() {}
-
-  static boolean hasUnknownSchema(QualifiedName name) {
-    return name.schema() != null && !SCHEMA_NAMES.contains(name.schema());
-  }
 
   static @Nullable String readOptionalIdentifier(SyntaxNode parent) {
     return parent.peekRule() == RULE_identifier ? parent.readText() : null;
@@ -55,10 +48,10 @@ final class NameConverter {
     return name;
   }
 
-  /** Reads the name of a function, type or collation, and drops the schema pg_catalog. */
+  /** Reads the name of a collation or an operator class, and drops the schema pg_catalog. */
   static QualifiedName readBuiltInName(SyntaxNode parent) {
     QualifiedName name = parent.readNextRule(NameConverter::convertQualifiedName);
-    if (hasUnknownSchema(name)) {
+    if (name.hasUserSchema()) {
       throw new SqlException(
           SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name.schema()));
     }

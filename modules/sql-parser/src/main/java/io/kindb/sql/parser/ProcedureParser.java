@@ -8,7 +8,6 @@ import io.kindb.sql.ast.Procedure.Source;
 import io.kindb.sql.ast.Procedure.Sql;
 import io.kindb.sql.ast.Procedure.Target;
 import io.kindb.sql.ast.Procedure.VariableType;
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -203,13 +202,8 @@ public final class ProcedureParser extends ClauseReader {
     if (names.equals(List.of("record")) && !isWord("[")) {
       return new VariableType.AnyRow();
     }
-    QualifiedName qualifiedName = names.size() == 2 && !isWord("[") ? convertPath(names) : null;
-    // Any other schema has no types but those of its tables.
-    if (qualifiedName != null && NameConverter.hasUnknownSchema(qualifiedName)) {
-      return new VariableType.TableRow(qualifiedName);
-    }
     tokenIndex = startIndex;
-    return new VariableType.Named(qualifiedName, readType(DECLARATION_WORDS));
+    return new VariableType.Named(readType(DECLARATION_WORDS));
   }
 
   private List<Procedure> readStatements() {

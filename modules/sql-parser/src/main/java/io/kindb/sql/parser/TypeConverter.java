@@ -73,14 +73,18 @@ final class TypeConverter {
     while (node.acceptRule(RULE_array_type)) {
       array = true;
     }
-    return new TypeName(element.name(), element.modifiers(), array);
+    return new TypeName(element.name(), element.qualifiedName(), element.modifiers(), array);
   }
 
   private static TypeName convertElementType(SyntaxNode node, List<Integer> defaultCharModifiers) {
     if (node.peekRule() == RULE_schema_qualified_name_nontype) {
-      QualifiedName qualified = NameConverter.readBuiltInName(node);
+      QualifiedName qualified = NameConverter.readFunctionName(node);
       String name = "public".equals(qualified.schema()) ? qualified.name() : qualified.toString();
-      return new TypeName(name, node.readRules(RULE_vex, TypeConverter::convertModifier), false);
+      return new TypeName(
+          name,
+          qualified.schema() == null ? null : qualified,
+          node.readRules(RULE_vex, TypeConverter::convertModifier),
+          false);
     }
     node.acceptTokens(NATIONAL);
     return switch (node.readToken().getType()) {

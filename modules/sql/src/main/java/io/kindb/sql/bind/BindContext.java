@@ -96,7 +96,6 @@ public final class BindContext {
   private ViewExpansion views = new ViewExpansion(new HashMap<>(0));
   private @Nullable ResolvedNames resolvedNames;
   private boolean isStoredView;
-  private boolean isDefinition;
 
   public BindContext(
       FunctionRegistry functions,
@@ -169,16 +168,6 @@ public final class BindContext {
   /** A view's stored text may have forms that only release 0.4.0 wrote. */
   boolean isBindingStoredView() {
     return isStoredView || views.isExpanding();
-  }
-
-  /** Declares that the statement is the query of a DDL statement, and is not executed. */
-  void markAsDefinition() {
-    isDefinition = true;
-  }
-
-  /** Returns whether the bound text is the query of a DDL statement or of a stored view. */
-  boolean isBindingDefinition() {
-    return isDefinition || isBindingStoredView();
   }
 
   /** Makes the binding record what the names of the statement's own text resolve to. */

@@ -76,7 +76,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
           createArgumentBinder(Kind.WINDOW));
     }
     if (name.equals("grouping")) {
-      return bindGrouping(call);
+      return bindGrouping(call, binder);
     }
     if (context.getFunctions().isAggregate(name)) {
       return bindAggregateAtItsLevel(call);
@@ -124,14 +124,21 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
   }
 
   /** GROUPING of only the columns of enclosing queries belongs to one of those. */
-  private BoundExpression bindGrouping(Expression.FunctionCall call) {
+  private BoundExpression bindGrouping(Expression.FunctionCall call, ExpressionBinder binder) {
     BindContext context = scope.environment().context();
-    List<BoundExpression> arguments =
-        bindArguments(call, new ClauseBinder(scope, AGGREGATE_ARGUMENTS));
-    // Release 0.4.0 stored such calls in views, which must stay readable and restorable.
-    if (!context.isBindingDefinition() && readsOnlyOuterColumns(context, arguments)) {
-      throw SqlException.createUnsupported("GROUPING of the columns of an enclosing query");
+    Correlation correlation = scope.environment().correlation();
+    if (correlation != null) {
+      context.countRebinding();
+      Runnable rollback = correlation.createRollback();
+      boolean isOuter =
+          readsOnlyOuterColumns(
+              context, bindArguments(call, new ClauseBinder(scope, AGGREGATE_ARGUMENTS)));
+      rollback.run();
+      if (isOuter) {
+        return correlation.bindOuterAggregate(call);
+      }
     }
+    List<BoundExpression> arguments = binder.bindAll(call.arguments());
     checkAllowed(Kind.AGGREGATE);
     return calls.addGroupingCall(arguments);
   }

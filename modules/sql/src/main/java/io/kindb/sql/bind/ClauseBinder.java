@@ -1,6 +1,5 @@
 package io.kindb.sql.bind;
 
-import io.kindb.catalog.Column;
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
@@ -9,6 +8,7 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.ddl.UserTypes;
 import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
@@ -53,17 +53,15 @@ final class ClauseBinder {
     this(scope, clause, calls, allowedKinds, keys, scope.environment().context()::getEnumTypes);
   }
 
-  /**
-   * Creates the binder of a stored expression, which names the enum types of its {@code columns}.
-   */
-  ClauseBinder(Scope scope, String clause, List<Column> columns) {
+  /** Creates the binder of a stored expression, which can name only {@code enumTypes}. */
+  ClauseBinder(Scope scope, String clause, Supplier<List<EnumType>> enumTypes) {
     this(
         scope,
         clause,
         new CallCollector(0),
         EnumSet.noneOf(CallBinder.Kind.class),
         new KeyExpressions(List.of(), /* grouped= */ false),
-        () -> Column.listEnumTypes(columns));
+        enumTypes);
   }
 
   private ClauseBinder(
@@ -213,8 +211,8 @@ final class ClauseBinder {
   private void rejectRowType(TypeName name) {
     if (!ModifiedType.isTypeName(name.name())
         && UserTypes.findType(getContext().getCatalog(), name.name()) == null
-        && getContext().getCatalog().tables().stream()
-            .anyMatch(table -> table.name().equals(name.name()))) {
+        && RoutineTypes.findRowTable(name, getContext()::getCatalog, getContext().getNameScope())
+            != null) {
       throw SqlException.createUnsupported(
           "a cast to the row type of table \"%s\"".formatted(name.name()));
     }

@@ -3,9 +3,7 @@ package io.kindb.sql.bind;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
-import io.kindb.sql.execution.SetMembership;
 import io.kindb.sql.execution.Slot;
-import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
@@ -124,16 +122,7 @@ final class Correlation {
     }
     List<BoundExpression> operands =
         slot.operands().stream().map(this::bindToEnclosingRow).toList();
-    Slot copy =
-        switch (slot) {
-          case SetMembership set ->
-              new SetMembership(operands.getFirst(), set.query(), set.elements());
-          case Subquery query ->
-              new Subquery(
-                  query.kind(), query.planIndex(), query.type(), operands, query.effects());
-          default -> throw new IllegalArgumentException("slot=" + slot + " is not stable");
-        };
-    BoundSlot bound = context.addSlot(copy, reference.type(), reference.typeModifier());
+    BoundSlot bound = context.getSlots().copySlot(reference, operands);
     context.getSemiJoinKeys().recordStableSubquery(bound);
     return bound;
   }

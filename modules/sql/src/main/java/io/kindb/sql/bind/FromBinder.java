@@ -157,7 +157,8 @@ final class FromBinder {
       return addDerived(
           planVirtualTable(virtualTable),
           List.of(),
-          new Scope.Origin(null, relation.alias() == null ? virtualTable.getName().schema() : null),
+          new Scope.Origin(
+              null, relation.alias() == null ? virtualTable.getName().schema() : null, true),
           alias,
           PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
     }
@@ -232,7 +233,14 @@ final class FromBinder {
     BoundQuery plan =
         BoundQuery.project(calls.planSetCalls(ValuesNode.ONE_EMPTY_ROW, 0, List.of()), outputs)
             .resolveUnknownTypes(context);
-    Items items = addDerived(plan, nested.getArguments(), alias);
+    boolean hasRowType = outputs.stream().allMatch(column -> column.tableId() != 0);
+    Items items =
+        addDerived(
+            plan,
+            nested.getArguments(),
+            new Scope.Origin(null, null, hasRowType),
+            alias,
+            List.of());
     // In a view of release 0.4.0, which lists all columns in the alias, one column is a scalar.
     // Later releases store no such list for a row of one column that is used whole.
     boolean isScalar =
@@ -280,6 +288,7 @@ final class FromBinder {
       List<OutputColumn> columns,
       List<String> unsupportedNames,
       BoundExpression presence) {
+    List<OutputColumn> renamed = Scope.renameColumns(alias.name(), columns, alias.columnNames());
     return new Items(
         tree,
         Scope.createForRelation(
@@ -287,7 +296,8 @@ final class FromBinder {
             new Scope.Relation(
                 origin,
                 alias.name(),
-                Scope.renameColumns(alias.name(), columns, alias.columnNames()),
+                renamed,
+                OutputColumn.listNames(origin.hasRowType() ? columns : renamed),
                 unsupportedNames,
                 false,
                 nullable ? presence : null)));

@@ -8,10 +8,12 @@ import io.kindb.sql.expression.BoundCall;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ScalarFunction;
 import io.kindb.sql.expression.Signature;
 import io.kindb.sql.expression.Volatility;
 import io.kindb.sql.logical.JoinTree;
+import io.kindb.sql.logical.SlotTable;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -110,17 +112,7 @@ final class Grouping {
 
   /** Makes {@code expression} read the keys from the grouped row. Throws 42803 if it needs more. */
   BoundExpression rewriteExpression(BoundExpression expression) {
-    BoundExpression rewritten =
-        expression.rewrite(
-            node -> {
-              if (isGroupingCall(node)) {
-                return bindGroupingCall(node.operands());
-              }
-              int keyIndex = keys.indexOf(node);
-              return keyIndex < 0
-                  ? null
-                  : new BoundColumn(inputColumnCount + keyIndex, node.type(), node.typeModifier());
-            });
+    BoundExpression rewritten = replaceKeys(expression);
     BitSet ungrouped =
         scope
             .environment()
@@ -138,13 +130,41 @@ final class Grouping {
     return rewritten;
   }
 
+  private BoundExpression replaceKeys(BoundExpression expression) {
+    SlotTable slots = scope.environment().context().getSlots();
+    return expression.rewrite(
+        node -> {
+          if (isGroupingCall(node)) {
+            return bindGroupingCall(node.operands());
+          }
+          int keyIndex = keys.indexOf(node);
+          if (keyIndex >= 0) {
+            return new BoundColumn(inputColumnCount + keyIndex, node.type(), node.typeModifier());
+          }
+          return node instanceof BoundSlot slot && containsGroupingCall(slot)
+              ? slots.copySlot(
+                  slot, slots.getSlot(slot).operands().stream().map(this::replaceKeys).toList())
+              : null;
+        });
+  }
+
+  /** Also searches the operands of subqueries and of stored functions. */
+  private boolean containsGroupingCall(BoundExpression expression) {
+    return expression.containsMatch(
+        node ->
+            isGroupingCall(node)
+                || (node instanceof BoundSlot slot
+                    && scope.environment().context().getSlots().getSlot(slot).operands().stream()
+                        .anyMatch(this::containsGroupingCall)));
+  }
+
   /**
    * Checks an argument of a window or set-returning call. It reads the grouped columns and not the
    * keys, so it cannot see that a set omits a computed key.
    */
   void checkCallArgument(BoundExpression argument) {
     rewriteExpression(argument);
-    if (argument.containsMatch(node -> isGroupingCall(node) || isComputedKeyOfSets(node))) {
+    if (containsGroupingCall(argument) || argument.containsMatch(this::isComputedKeyOfSets)) {
       throw SqlException.createUnsupported(
           "GROUPING or a computed key of grouping sets in a window or set-returning call");
     }

@@ -48,6 +48,10 @@ public record OutputColumn(
         .toList();
   }
 
+  static List<String> listNames(List<OutputColumn> columns) {
+    return columns.stream().map(OutputColumn::name).toList();
+  }
+
   public SqlType type() {
     return value.type();
   }

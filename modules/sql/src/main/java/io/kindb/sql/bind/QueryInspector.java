@@ -103,8 +103,6 @@ public record QueryInspector(FunctionRegistry functions, SystemRelations systemR
   }
 
   private BindContext createContext(Schema schema, NameScope scope, ParameterTypes parameters) {
-    var context = new BindContext(functions, systemRelations, parameters, scope, () -> schema);
-    context.markAsDefinition();
-    return context;
+    return new BindContext(functions, systemRelations, parameters, scope, () -> schema);
   }
 }

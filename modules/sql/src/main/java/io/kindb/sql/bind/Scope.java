@@ -30,18 +30,20 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
    * @param schemaName null if the item is neither a stored table nor a view
    * @param qualifier the schema that may precede its name: null unless it is a relation without an
    *     alias
+   * @param hasRowType whether its rows have the type of a relation, and not {@code record}
    */
-  record Origin(@Nullable String schemaName, @Nullable String qualifier) {
-    static final Origin NONE = new Origin(null, null);
+  record Origin(@Nullable String schemaName, @Nullable String qualifier, boolean hasRowType) {
+    static final Origin NONE = new Origin(null, null, false);
 
     static Origin of(NamespaceKey namespace, boolean hasAlias) {
-      return new Origin(namespace.schemaName(), hasAlias ? null : namespace.schemaName());
+      return new Origin(namespace.schemaName(), hasAlias ? null : namespace.schemaName(), true);
     }
   }
 
   /**
    * A FROM item under its name or alias.
    *
+   * @param fieldNames those of its whole row, which an alias does not change for a named row type
    * @param unsupportedNames columns that it has in PostgreSQL, even if {@code columns} lacks them
    * @param isScalar whether it is a function whose one column is also its whole row
    * @param presence a value that is NULL exactly where an outer join has found no row of the item;
@@ -51,12 +53,13 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       Origin origin,
       String name,
       List<OutputColumn> columns,
+      List<String> fieldNames,
       List<String> unsupportedNames,
       boolean isScalar,
       @Nullable BoundExpression presence) {
     Relation(
         Origin origin, String name, List<OutputColumn> columns, List<String> unsupportedNames) {
-      this(origin, name, columns, unsupportedNames, false, null);
+      this(origin, name, columns, OutputColumn.listNames(columns), unsupportedNames, false, null);
     }
 
     boolean hasName(QualifiedName other) {
@@ -81,9 +84,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
         return columns.getFirst().withName(name);
       }
       BoundExpression row =
-          RowValues.createRow(
-              columns.stream().map(OutputColumn::name).toList(),
-              columns.stream().map(OutputColumn::value).toList());
+          RowValues.createRow(fieldNames, columns.stream().map(OutputColumn::value).toList());
       return OutputColumn.of(
           name,
           presence == null
@@ -172,6 +173,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
             relation.origin,
             relation.name,
             relation.columns,
+            relation.fieldNames,
             relation.unsupportedNames,
             true,
             relation.presence));

@@ -3,7 +3,6 @@ package io.kindb.sql.bind;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression.FunctionCall;
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.Slot;
@@ -80,10 +79,7 @@ record TableFunctionColumns(List<OutputColumn> columns, boolean isScalar) {
   private static List<OutputColumn> addOrigins(
       BindContext context, Routine routine, List<OutputColumn> fields) {
     Table table =
-        RoutineTypes.resolveTable(
-            context.getCatalog(),
-            context.getNameScope(),
-            new QualifiedName(routine.namespace().schemaName(), routine.returnTableName()));
+        RoutineTypes.resolveReturnTable(routine, context.getCatalog(), context.getNameScope());
     List<OutputColumn> columns = OutputColumn.listColumns(table, 0);
     return IntStream.range(0, fields.size())
         .mapToObj(index -> columns.get(index).withValue(fields.get(index).value()))

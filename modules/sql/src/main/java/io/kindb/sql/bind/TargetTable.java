@@ -122,7 +122,10 @@ final class TargetTable {
           Expression expression =
               text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text);
           BoundExpression value =
-              new ClauseBinder(createScope(List.of()), "DEFAULT expressions", List.of(column))
+              new ClauseBinder(
+                      createScope(List.of()),
+                      "DEFAULT expressions",
+                      () -> column.listDefaultTypes(context.getEnumTypes()))
                   .bindExpression(expression);
           return context.getCoercer().coerceToColumn(value, column);
         });
@@ -245,7 +248,7 @@ final class TargetTable {
   private BoundExpression bindCheck(CheckConstraint check) {
     List<Column> columns = check.columnIds().stream().distinct().map(table.columns()::get).toList();
     return BoundAnd.combine(
-        new ClauseBinder(createScope(columns), "CHECK", columns)
+        new ClauseBinder(createScope(columns), "CHECK", () -> Column.listEnumTypes(columns))
             .bindConjuncts(SqlParser.parseExpression(check.expression())));
   }
 

@@ -3,7 +3,6 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.NameScope;
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -15,6 +14,7 @@ import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,14 +44,18 @@ public final class RoutineTypes {
   /** Returns the table whose row type {@code name} is, or null. */
   public static @Nullable Table findRowTable(
       TypeName name, Supplier<Catalog> catalog, NameScope scope) {
-    if (name.array() || ModifiedType.isTypeName(name.name())) {
+    if (name.qualifiedName() == null && ModifiedType.isTypeName(name.name())) {
       return null;
     }
-    // The parser omits the schema public from the name of a type.
-    Table table = findTable(catalog.get(), scope, QualifiedName.of(name.name()));
-    return table != null
-        ? table
-        : findTable(catalog.get(), scope, new QualifiedName(NamespaceKey.PUBLIC_NAME, name.name()));
+    Table table =
+        findTable(
+            catalog.get(),
+            scope,
+            Objects.requireNonNullElse(name.qualifiedName(), QualifiedName.of(name.name())));
+    if (table != null && name.array()) {
+      throw SqlException.createUnsupported("an array of the row type " + name.name());
+    }
+    return table;
   }
 
   public static Table resolveTable(Catalog catalog, NameScope scope, QualifiedName name) {
@@ -61,6 +65,14 @@ public final class RoutineTypes {
           SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
     }
     return table;
+  }
+
+  /** Returns the table whose rows {@code routine} returns. */
+  public static Table resolveReturnTable(Routine routine, Catalog catalog, NameScope scope) {
+    return resolveTable(
+        catalog,
+        scope,
+        CatalogRelation.qualifyName(routine.namespace(), routine.returnTableName()));
   }
 
   public static @Nullable Table findTable(Catalog catalog, NameScope scope, QualifiedName name) {
@@ -85,11 +97,7 @@ public final class RoutineTypes {
           SqlState.FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
     }
     if (!routine.returnTableName().isEmpty()) {
-      return createRowType(
-          resolveTable(
-              catalog,
-              scope,
-              CatalogRelation.qualifyName(routine.namespace(), routine.returnTableName())));
+      return createRowType(resolveReturnTable(routine, catalog, scope));
     }
     List<Routine.Parameter> outputs = routine.listOutputs();
     if (outputs.size() > 1) {

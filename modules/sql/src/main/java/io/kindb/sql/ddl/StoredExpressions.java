@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ColumnReference;
 import io.kindb.sql.ast.QualifiedName;
@@ -69,7 +70,7 @@ public final class StoredExpressions {
         .bindCondition(condition, "CHECK");
   }
 
-  /** A stored expression can name only the enum types of the columns that it reads or fills. */
+  /** An expression over a row can name only the enum types of the columns that it reads. */
   static BindingScope createRowScope(Table table, Expression expression) {
     BindingScope scope =
         node ->
@@ -165,7 +166,12 @@ public final class StoredExpressions {
   }
 
   String formatDefault(Column column, Expression expression) {
-    checkNodes(draft, expression, List.of(column));
+    checkNodes(
+        draft,
+        expression,
+        draft.isFeatureActive(ClusterFeature.ENUM_DEFAULTS)
+            ? draft.getEnumTypes()
+            : Column.listEnumTypes(List.of(column)));
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
         StringLiterals.convertToUtc(
@@ -181,7 +187,7 @@ public final class StoredExpressions {
    */
   static void checkStorable(CatalogDraft draft, Expression expression, List<Column> columns) {
     refuseStoredCalls(draft, expression, "a constraint, an index, a generated column or USING");
-    checkNodes(draft, expression, columns);
+    checkNodes(draft, expression, Column.listEnumTypes(columns));
   }
 
   private static void refuseStoredCalls(CatalogDraft draft, Expression expression, String usage) {
@@ -194,7 +200,8 @@ public final class StoredExpressions {
     }
   }
 
-  private static void checkNodes(CatalogDraft draft, Expression expression, List<Column> columns) {
+  private static void checkNodes(
+      CatalogDraft draft, Expression expression, List<EnumType> enumTypes) {
     for (Expression node : streamNodes(expression).toList()) {
       ExpressionAdditions.checkNode(draft, node);
       if (node instanceof Expression.Cast cast
@@ -205,7 +212,7 @@ public final class StoredExpressions {
           node instanceof Expression.Cast cast
               ? draft.findEnumType(QualifiedName.of(cast.type().name()))
               : null;
-      if (type != null && columns.stream().noneMatch(column -> column.type().usesEnum(type.id()))) {
+      if (type != null && enumTypes.stream().noneMatch(other -> other.id() == type.id())) {
         throw SqlException.createUnsupported(
             "a stored cast to the enum %s without a column of that type".formatted(type.name()));
       }
@@ -241,17 +248,20 @@ public final class StoredExpressions {
 
   private @Nullable BoundExpression bindStoredDefault(Column column) {
     String text = column.findEffectiveDefault();
-    if (text != null
-        && streamNodes(SqlParser.parseExpression(text))
-            .anyMatch(node -> findRoutine(node, ParameterTypes.createEmpty()) != null)) {
+    if (text == null) {
+      return null;
+    }
+    Expression expression = SqlParser.parseExpression(text);
+    // Writers fill the column before the block's new types are published.
+    checkNodes(draft, expression, Column.listEnumTypes(List.of(column)));
+    if (streamNodes(expression)
+        .anyMatch(node -> findRoutine(node, ParameterTypes.createEmpty()) != null)) {
       throw SqlException.createUnsupported("adding a column whose default calls a stored function")
           .withField(
               SqlException.Field.HINT,
               "Add the column, set its default, and then update the existing rows.");
     }
-    return text == null
-        ? null
-        : bindDefault(column, SqlParser.parseExpression(text), ParameterTypes.createEmpty());
+    return bindDefault(column, expression, ParameterTypes.createEmpty());
   }
 
   private BoundExpression bindDefault(
@@ -263,7 +273,9 @@ public final class StoredExpressions {
   private ExpressionBinder createDefaultBinder(Column column, ParameterTypes parameters) {
     BindingScope scope = node -> bindDefaultNode(node, parameters);
     return new ExpressionBinder(
-        functions, parameters, scope.withEnumTypes(() -> Column.listEnumTypes(List.of(column))));
+        functions,
+        parameters,
+        scope.withEnumTypes(() -> column.listDefaultTypes(draft.getEnumTypes())));
   }
 
   private @Nullable BoundExpression bindDefaultNode(Expression node, ParameterTypes parameters) {

@@ -6,6 +6,7 @@ import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction.SetType;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.BinaryOperation;
@@ -77,8 +78,12 @@ final class TypeChangeCommand {
     }
     var reference = new ColumnReference(null, column.name());
     Expression using = Objects.requireNonNullElse(action.using(), reference);
+    Expression uncast =
+        using instanceof Cast cast && cast.type().namesSameType(action.type())
+            ? cast.operand()
+            : null;
     boolean keepsValues =
-        (using.equals(reference) || using.equals(new Cast(reference, action.type())))
+        (using.equals(reference) || reference.equals(uncast))
             && ColumnTypes.keepsValues(column.type(), newType)
             && (newDomain == null
                 || !newDomain.hasConstraints()
@@ -92,8 +97,8 @@ final class TypeChangeCommand {
       draft.editColumn(tableId, column.id(), builder -> builder.missingValue = null);
       // The conversion tests the column's domain itself, and can name none.
       Expression value =
-          newDomain != null && using instanceof Cast cast && cast.type().equals(action.type())
-              ? new Cast(cast.operand(), ModifiedType.of(newType).toTypeName())
+          newDomain != null && uncast != null
+              ? new Cast(uncast, ModifiedType.of(newType).toTypeName())
               : using;
       conversion.assignColumn(draft.getTable(tableId).columns().get(column.id()), value);
       String defaultText = convertDefault(column, newType);
@@ -158,9 +163,8 @@ final class TypeChangeCommand {
               .formatted(column.name(), SqlType.of(newType).getSqlName()));
     }
     if (column.type().enumType() != null && !newType.usesEnum(column.type().enumType().id())) {
-      // The column no longer has the enum, so its label becomes a plain string.
-      Expression label = expression instanceof Cast cast ? cast.operand() : expression;
-      return expressions.formatDefault(column.withType(newType), label);
+      draft.checkFeature(
+          ClusterFeature.ENUM_DEFAULTS, "a default of another type than its column's");
     }
     return text;
   }

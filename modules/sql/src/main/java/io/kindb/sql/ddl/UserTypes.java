@@ -4,6 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.NamespaceEntry;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -16,6 +17,7 @@ import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +42,7 @@ public final class UserTypes {
    * built-in type has the name.
    */
   public static @Nullable Domain findDomain(Supplier<Catalog> catalog, TypeName name) {
+    checkSchemaExists(catalog, name.qualifiedName());
     Domain domain =
         SqlType.findByInternalName(name.name()) != null
             ? null
@@ -53,6 +56,18 @@ public final class UserTypes {
           "type modifier is not allowed for type \"%s\"".formatted(name.name()));
     }
     return domain;
+  }
+
+  private static void checkSchemaExists(Supplier<Catalog> catalog, @Nullable QualifiedName name) {
+    if (name != null
+        && name.hasUserSchema()
+        && catalog
+            .get()
+            .findObject(NamespaceEntry.class, Objects.requireNonNull(name.schema()))
+            .isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name.schema()));
+    }
   }
 
   static void claimName(CatalogDraft draft, String name) {

@@ -1,5 +1,6 @@
 package io.kindb.sql.logical;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.SequenceCall;
@@ -39,6 +40,23 @@ public final class SlotTable {
         new Subquery(Subquery.Kind.SET, addSubplan(elements), value.type(), List.of(), effects);
     BoundSlot array = addSlot(set, elementType.getListType(), -1);
     return addSlot(new SetMembership(value, set, array), SqlType.BOOLEAN, -1);
+  }
+
+  /** Adds a copy of a subquery's or a stored function's slot, with other {@code operands}. */
+  public BoundSlot copySlot(BoundSlot reference, List<BoundExpression> operands) {
+    Slot copy =
+        switch (getSlot(reference)) {
+          case SetMembership set ->
+              new SetMembership(operands.getFirst(), set.query(), set.elements());
+          case Subquery query ->
+              new Subquery(
+                  query.kind(), query.planIndex(), query.type(), operands, query.effects());
+          case RoutineCall call ->
+              new RoutineCall(call.routine(), call.effects(), operands, call.resultType());
+          default ->
+              throw SqlException.createUnsupported("GROUPING in an argument of this function");
+        };
+    return addSlot(copy, reference.type(), reference.typeModifier());
   }
 
   /** Adds the plan of a subquery in an expression, and returns its index. */

@@ -2,6 +2,7 @@ package io.kindb.sql.routine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -23,25 +24,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the SQL in one call of a {@link Program}, and assigns its results. */
 final class Evaluator {
-  /** A value with its type, and the {@link Variable#findAssignedFields} of its variable. */
-  record Value(SqlType type, @Nullable Object value, @Nullable Set<Integer> assignedFields) {
+  /**
+   * A value with its type, and the {@link Variable#findAssignedFields} of its variable.
+   *
+   * @param fieldDomains for a row of a result, yields the domain that a field has, if any
+   */
+  record Value(
+      SqlType type,
+      @Nullable Object value,
+      @Nullable Set<Integer> assignedFields,
+      @Nullable IntFunction<@Nullable Domain> fieldDomains) {
     Value(SqlType type, @Nullable Object value) {
-      this(type, value, null);
+      this(type, value, null, null);
     }
   }
 
   /** The type of a result's rows, with the modifiers of its fields. */
-  record RowShape(SqlType type, List<ModifiedType> fieldTypes) {
+  record RowShape(SqlType type, List<ModifiedType> fieldTypes, List<OutputColumn> columns) {
     static RowShape of(Result result, String construct) {
       return new RowShape(
           getRowType(result, construct),
           requireNonNull(result.columns()).stream()
               .map(column -> new ModifiedType(column.type(), column.typeModifier()))
-              .toList());
+              .toList(),
+          result.columns());
     }
 
     @Nullable Object[] createNullRow() {
@@ -121,7 +132,8 @@ final class Evaluator {
               return new Value(
                   columns.getFirst().type(),
                   value,
-                  value instanceof Object[] fields ? scope.findAssignedFields(fields) : null);
+                  value instanceof Object[] fields ? scope.findAssignedFields(fields) : null,
+                  null);
             });
   }
 
@@ -156,8 +168,7 @@ final class Evaluator {
   }
 
   Unit assignValue(Variable variable, Value value) {
-    host.reserveMemory(variable.assignValue(value.type, value.value, converter));
-    variable.setAssignedFields(value.assignedFields);
+    host.reserveMemory(variable.assignValue(value, converter));
     return Unit.VALUE;
   }
 
@@ -178,7 +189,7 @@ final class Evaluator {
     SqlType rowType = shape.type;
     Destination first = resolveTarget(targets.getFirst(), scope);
     if (targets.size() == 1 && first.fieldName == null && first.variable.isRow()) {
-      assignValue(first.variable, new Value(rowType, row));
+      assignValue(first.variable, createRowValue(shape, row));
       first.variable.adoptFieldTypes(shape.fieldTypes);
       return Unit.VALUE;
     }
@@ -192,6 +203,18 @@ final class Evaluator {
               : new Value(SqlType.TEXT, null));
     }
     return Unit.VALUE;
+  }
+
+  Value createRowValue(RowShape shape, @Nullable Object[] row) {
+    return new Value(shape.type, row, null, index -> findDomain(shape.columns.get(index)));
+  }
+
+  private @Nullable Domain findDomain(OutputColumn column) {
+    return host.getContext().getCatalog().tables().stream()
+        .filter(table -> table.id() == column.tableId())
+        .findFirst()
+        .map(table -> table.columns().get(column.columnNumber() - 1).domain())
+        .orElse(null);
   }
 
   /** Returns the type of the rows of {@code result}, which {@code construct} requires. */
@@ -243,12 +266,9 @@ final class Evaluator {
   private Variable createVariable(String name, Procedure.VariableType type, VariableScope scope) {
     EvaluationContext context = host.getContext();
     return switch (type) {
-      case Procedure.VariableType.Named(QualifiedName qualifiedName, TypeName typeName) -> {
+      case Procedure.VariableType.Named(TypeName typeName) -> {
         Table table =
-            qualifiedName != null
-                ? RoutineTypes.findTable(
-                    context.getCatalog(), context.getNameScope(), qualifiedName)
-                : RoutineTypes.findRowTable(typeName, context::getCatalog, context.getNameScope());
+            RoutineTypes.findRowTable(typeName, context::getCatalog, context.getNameScope());
         yield table != null
             ? Variable.createRow(name, table, null)
             : new Variable(name, RoutineTypes.resolveType(typeName, context::getCatalog), null);

@@ -61,7 +61,8 @@ final class FunctionResult implements Interpreter.ResultSink {
     if (holder == null) {
       return;
     }
-    SqlType rowType = Evaluator.getRowType(result, "a function's result");
+    Evaluator.RowShape shape = Evaluator.RowShape.of(result, "a function's result");
+    SqlType rowType = shape.type();
     boolean isWhole =
         !holder.isRow()
             || (rowType.getFields().size() == 1 && rowType.getFields().getFirst().type().isRow());
@@ -76,7 +77,7 @@ final class FunctionResult implements Interpreter.ResultSink {
                 addValue(
                     isWhole
                         ? new Value(rowType.getFields().getFirst().type(), row[0])
-                        : new Value(rowType, row)));
+                        : evaluator.createRowValue(shape, row)));
   }
 
   /** Returns the result of PL/pgSQL code that has ended. */
@@ -120,8 +121,7 @@ final class FunctionResult implements Interpreter.ResultSink {
           SqlState.DATATYPE_MISMATCH,
           "returned row structure does not match the function's result type");
     }
-    converted.assignValue(value.type(), value.value(), evaluator.converter);
-    converted.setAssignedFields(value.assignedFields());
+    converted.assignValue(value, evaluator.converter);
     evaluator.host.reserveMemory(converted.getSizeBytes() + Long.BYTES);
     values.add(converted.getValue());
   }

@@ -335,7 +335,7 @@ final class Interpreter {
         loop,
         scope,
         numbers.iterator(),
-        number -> counter.assignValue(SqlType.INTEGER, number, evaluator.converter));
+        number -> counter.assignValue(new Value(SqlType.INTEGER, number), evaluator.converter));
   }
 
   private long convertBound(Value value) {

@@ -12,6 +12,7 @@ import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineRunner;
 import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
@@ -69,10 +70,7 @@ public final class Programs {
       }
     }
     Evaluator evaluator = createEvaluator(program, host);
-    Variable holder =
-        call.resultType() == SqlType.VOID
-            ? null
-            : Variable.create(routine.name(), call.resultType(), null);
+    Variable holder = createResultHolder(call, host.getContext());
     var result = new FunctionResult(evaluator, holder, routine.returnsSet(), outputs);
     if (!routine.isSql()) {
       return new Interpreter(evaluator, result)
@@ -91,6 +89,21 @@ public final class Programs {
               result.addRows(rows, SqlState.INVALID_FUNCTION_DEFINITION);
               return result.getResult();
             });
+  }
+
+  /** A table's row type includes the modifiers and domains of its columns. */
+  private static @Nullable Variable createResultHolder(
+      RoutineCall call, EvaluationContext context) {
+    Routine routine = call.routine();
+    if (!routine.returnTableName().isEmpty()) {
+      return Variable.createRow(
+          routine.name(),
+          RoutineTypes.resolveReturnTable(routine, context.getCatalog(), context.getNameScope()),
+          null);
+    }
+    return call.resultType() == SqlType.VOID
+        ? null
+        : Variable.create(routine.name(), call.resultType(), null);
   }
 
   /** See {@link RoutineRunner#fireTrigger}. */

@@ -116,10 +116,13 @@ final class Variable {
   }
 
   /**
-   * Converts {@code newValue} to this variable's type. Returns by how many bytes the value has
+   * Converts {@code assigned} to this variable's type. Returns by how many bytes the value has
    * grown.
    */
-  long assignValue(SqlType sourceType, @Nullable Object newValue, ValueConverter converter) {
+  long assignValue(Evaluator.Value assigned, ValueConverter converter) {
+    SqlType sourceType = assigned.type();
+    Object newValue = assigned.value();
+    assignedFields = assigned.assignedFields();
     if (isAnyRow && sourceType.isRow()) {
       fieldTypes = List.of();
       type = new ModifiedType(sourceType, -1);
@@ -145,9 +148,27 @@ final class Variable {
               source[index],
               sourceType.getFields().get(index).type(),
               getFieldType(index),
-              sourceType == getType() ? null : findFieldDomain(index));
+              selectDomainTest(assigned, index, source[index]));
     }
     return setValue(fields);
+  }
+
+  /** Returns what a field of {@code row} is tested against. A value of the domain needs no test. */
+  private @Nullable Domain selectDomainTest(
+      Evaluator.Value row, int index, @Nullable Object field) {
+    Domain target = findFieldDomain(index);
+    if (target == null) {
+      return null;
+    }
+    if (row.fieldDomains() != null) {
+      Domain source = row.fieldDomains().apply(index);
+      return source != null && source.id() == target.id() ? null : target;
+    }
+    if (row.type() != getType()) {
+      return target;
+    }
+    // A row of equal names and types may be one of the table, which passes only these tests.
+    return field == null || row.assignedFields() != null ? null : target.selectValidatedChecks();
   }
 
   /** As {@link #assignValue}, for one field of a row. */
@@ -171,11 +192,6 @@ final class Variable {
    */
   @Nullable Set<Integer> findAssignedFields() {
     return assignedFields;
-  }
-
-  /** Follows {@link #assignValue}. */
-  void setAssignedFields(@Nullable Set<Integer> fieldIndexes) {
-    assignedFields = fieldIndexes;
   }
 
   int getFieldIndex(String fieldName) {

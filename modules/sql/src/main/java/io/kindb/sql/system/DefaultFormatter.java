@@ -17,7 +17,6 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,7 @@ final class DefaultFormatter {
       return text + DumpMarkers.CHANGED_EXPRESSION;
     }
     try {
-      return formatExpression(text, attribute, context.getOutputStyle());
+      return formatExpression(text, attribute, context);
     } catch (SqlException error) {
       if (error.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw error;
@@ -47,7 +46,9 @@ final class DefaultFormatter {
     }
   }
 
-  private static String formatExpression(String text, AttributeEntry attribute, OutputStyle style) {
+  private static String formatExpression(
+      String text, AttributeEntry attribute, EvaluationContext context) {
+    OutputStyle style = context.getOutputStyle();
     return switch (SqlParser.parseExpression(text)) {
       case Literal literal when literal.kind() == Literal.Kind.STRING ->
           formatConstant(literal.text(), new ModifiedType(attribute.type(), -1), style);
@@ -56,8 +57,7 @@ final class DefaultFormatter {
           formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1), style);
       case Cast(Literal literal, var typeName) when literal.kind() == Literal.Kind.STRING -> {
         ModifiedType type =
-            ModifiedType.resolve(
-                typeName, () -> Stream.ofNullable(attribute.type().findEnumType()).toList());
+            ModifiedType.resolve(typeName, () -> context.getCatalog().listEnumTypes());
         // The text of a reg type names an object, and has no other form.
         yield type.type().getScalarType().isObjectReference()
             ? text
