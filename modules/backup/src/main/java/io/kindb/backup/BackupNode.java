@@ -20,7 +20,6 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.partition.PartitionHost;
 import io.kindb.replication.Replica;
 import io.kindb.replication.node.ReplicationNode;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.Network;
@@ -143,12 +142,6 @@ public final class BackupNode {
   private Promise<BackupResponse> forwardCommand(BackupRequest.Command command) {
     if (runtime.getNetwork().getLocalNodeId() == Network.NO_NODE) {
       return Promise.of(new BackupResponse.Failed("the node has not joined a cluster"));
-    }
-    if (!runtime.getClusterVersion().isActive(ClusterFeature.CHANGE_LOG)) {
-      return Promise.of(
-          command instanceof BackupRequest.Start
-              ? new BackupResponse.Failed("a backup needs every node to run this release")
-              : BackupResponse.Status.NONE);
     }
     var result = new Promise<BackupResponse>();
     List<Integer> nodeIds =

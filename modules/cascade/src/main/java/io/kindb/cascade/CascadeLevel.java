@@ -16,7 +16,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.StepResponse;
 import io.kindb.partition.protocol.Step;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.WorkClass;
@@ -231,10 +230,7 @@ final class CascadeLevel {
   }
 
   private boolean usesBatches(int width) {
-    return width >= thresholds.minBatchedWidth()
-        && gateway.clusterVersion().isActive(ClusterFeature.REQUEST_BATCHES)
-        && hasMemory()
-        && getBatcher().isSparse(width);
+    return width >= thresholds.minBatchedWidth() && hasMemory() && getBatcher().isSparse(width);
   }
 
   /** Other tasks scan while {@code read} waits for the disk or for another partition. */

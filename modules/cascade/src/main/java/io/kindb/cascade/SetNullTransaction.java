@@ -24,7 +24,6 @@ import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -162,14 +161,10 @@ final class SetNullTransaction {
         new Condition.RowLive(
             rowKey, LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
     writes.writes().forEach(request::addWrite);
-    if (gateway.clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES)) {
-      request
-          .addDeleteIntent(rowKey, cascadeId, /* roleId= */ 0)
-          .references()
-          .add(writes.reference());
-    } else if (gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {
-      request.addDeleteIntent(rowKey, cascadeId, /* roleId= */ 0).nulledKeys().add(rowKey);
-    }
+    request
+        .addDeleteIntent(rowKey, cascadeId, /* roleId= */ 0)
+        .references()
+        .add(writes.reference());
   }
 
   /** Yields {@code results} with the outcome of {@code request} in place of {@code CLEARED}. */

@@ -63,10 +63,6 @@ public record RowProjection(
     this(columns, columnIds, conditions, new int[0]);
   }
 
-  public RowProjection withoutSums() {
-    return new RowProjection(columns, columnIds, conditions);
-  }
-
   /** Applies the projection to stored rows, and encodes the result. */
   public byte[] encodeRows(List<byte[]> storedValues) {
     return encodeFirstRows(storedValues, Integer.MAX_VALUE).encoded;

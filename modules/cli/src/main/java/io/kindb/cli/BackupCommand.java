@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,7 +14,6 @@ import io.kindb.backup.store.ObjectStores;
 import io.kindb.cli.backup.ArchiveVerifier;
 import io.kindb.cli.client.AdminClient;
 import io.kindb.cli.client.CommandException;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,16 +123,9 @@ final class BackupCommand {
         throw new CommandLine.ParameterException(getCommandLine(), "--retention must not be 0");
       }
       try (AdminClient client = openAdminClient()) {
-        int clusterVersion = client.fetchStatus().clusterVersion();
-        if (!ClusterFeature.CHANGE_LOG.isActiveIn(clusterVersion)) {
-          throw new CommandException("a backup needs every node to run this release");
-        } else if (isForced && !ClusterFeature.BACKUP_OWNERSHIP.isActiveIn(clusterVersion)) {
-          throw new CommandException("--force needs every node to run this release");
-        }
+        long retention = requireNonNullElse(retentionSeconds, BackupRequest.Start.STORED_RETENTION);
         BackupResponse.Status status =
-            sendCommand(
-                client,
-                new BackupRequest.Start(url, selectRetention(client, clusterVersion), isForced));
+            sendCommand(client, new BackupRequest.Start(url, retention, isForced));
         // A copy inherits an open range, but the destination may still refuse its next interval.
         for (long progressNanos = System.nanoTime();
             !status.isRangeOpen() || (isForced && isDelayed(status)); ) {
@@ -148,22 +142,6 @@ final class BackupCommand {
         }
         printStatus(this, status);
       }
-    }
-
-    /**
-     * A coordinator of release 0.4.0 would store {@code STORED_RETENTION} as a retention of 0 s.
-     */
-    private long selectRetention(AdminClient client, int clusterVersion)
-        throws InterruptedException {
-      if (retentionSeconds != null) {
-        return retentionSeconds;
-      } else if (ClusterFeature.BACKUP_COMMAND_OPTIONS.isActiveIn(clusterVersion)) {
-        return BackupRequest.Start.STORED_RETENTION;
-      } else if (sendCommand(client, new BackupRequest.GetStatus()).url() == null) {
-        return BackupRequest.Start.DEFAULT_RETENTION_SECONDS;
-      }
-      throw new CommandException(
-          "pass --retention: the stored one can be kept only once every node runs this release");
     }
   }
 
@@ -182,21 +160,11 @@ final class BackupCommand {
     @Override
     protected void execute() throws InterruptedException {
       try (AdminClient client = openAdminClient()) {
-        boolean hasOptions =
-            ClusterFeature.BACKUP_COMMAND_OPTIONS.isActiveIn(client.fetchStatus().clusterVersion());
-        if (isForced && !hasOptions) {
-          throw new CommandException("--force needs every node to run this release");
-        }
         BackupResponse.Status status = sendCommand(client, new BackupRequest.Stop());
         if (status.url() == null) {
           throw new CommandException("the cluster has no backup");
         }
-        if (status.isRunning() && !hasOptions) {
-          printProgress(
-              "Waiting without a timeout: a stop can be cancelled only once every node runs this release. 'kindb status' shows any delay.");
-        }
-        status =
-            awaitStop(command -> sendCommand(client, command), status, hasOptions, DELAY_TIMEOUT);
+        status = awaitStop(command -> sendCommand(client, command), status, DELAY_TIMEOUT);
         String problem = status.problem();
         if (status.isRunning()) {
           status =
@@ -219,31 +187,22 @@ final class BackupCommand {
       BackupResponse.Status sendCommand(BackupRequest.Command command) throws InterruptedException;
     }
 
-    /**
-     * Returns the last status, which is that of a running backup after {@code timeout}. That needs
-     * {@code hasOptions}: a stop that is not cancelled would end the backup after its command has
-     * failed.
-     */
+    /** Returns the last status, which is that of a running backup after {@code timeout}. */
     BackupResponse.Status awaitStop(
-        CommandSender sender,
-        BackupResponse.Status firstStatus,
-        boolean hasOptions,
-        Duration timeout)
+        CommandSender sender, BackupResponse.Status firstStatus, Duration timeout)
         throws InterruptedException {
       BackupResponse.Status status = firstStatus;
       for (long progressNanos = System.nanoTime(); status.isRunning(); ) {
         if (!isDelayed(status) && !isForced) {
           progressNanos = System.nanoTime();
-        } else if (hasOptions && System.nanoTime() - progressNanos >= timeout.toNanos()) {
+        } else if (System.nanoTime() - progressNanos >= timeout.toNanos()) {
           break;
         }
         Thread.sleep(POLL_INTERVAL_MILLIS);
-        // Another command may have cancelled the stop, also after an upgrade during this wait.
+        // Another command may have cancelled the stop.
         status =
             sender.sendCommand(
-                (hasOptions || status.isAdvancing()) && !status.isStopping()
-                    ? new BackupRequest.Stop()
-                    : new BackupRequest.GetStatus());
+                status.isStopping() ? new BackupRequest.GetStatus() : new BackupRequest.Stop());
       }
       return status;
     }

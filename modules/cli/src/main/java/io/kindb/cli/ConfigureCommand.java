@@ -1,10 +1,8 @@
 package io.kindb.cli;
 
 import io.kindb.cli.client.AdminClient;
-import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterSettings;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.server.process.UsageException;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -76,10 +74,6 @@ final class ConfigureCommand extends HostCommand {
       throw new UsageException("no setting was given; see 'kindb configure --help'");
     }
     try (AdminClient client = openAdminClient()) {
-      if (undoRetentionSeconds != null
-          && !ClusterFeature.UNDO.isActiveIn(client.fetchStatus().clusterVersion())) {
-        throw new CommandException("--undo-retention needs a finished upgrade of all nodes");
-      }
       client.send(
           new AdminRequest.Configure(
               replicaCount,

@@ -6,7 +6,6 @@ import io.kindb.cli.client.AdminClient;
 import io.kindb.cli.client.CommandException;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.NodeStatus;
-import io.kindb.runtime.ClusterFeature;
 import picocli.CommandLine.Command;
 
 /** {@code kindb status}. */
@@ -70,12 +69,10 @@ final class StatusCommand extends HostCommand {
             "the node at %s reaches no metadata leader, so its settings and node list may be stale",
             host);
       }
-      if (ClusterFeature.CHANGE_LOG.isActiveIn(status.clusterVersion())) {
-        BackupResponse.Status backup =
-            BackupCommand.sendCommand(client, new BackupRequest.GetStatus());
-        if (backup.url() != null) {
-          BackupCommand.printStatus(this, backup);
-        }
+      BackupResponse.Status backup =
+          BackupCommand.sendCommand(client, new BackupRequest.GetStatus());
+      if (backup.url() != null) {
+        BackupCommand.printStatus(this, backup);
       }
     }
   }

@@ -13,15 +13,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Uses the backup and the cluster that scripts/create-backup-fixture wrote with release 0.4.0. */
+/** Uses the backups and the clusters that scripts/create-backup-fixture wrote with releases. */
+@ParameterizedClass
+@ValueSource(ints = {5, 6})
 @Timeout(300)
 class ReleasedBackupTest {
   private static final String COUNT_QUERY =
       "SELECT count(*) FROM tasks UNION ALL SELECT count(task_id) FROM notes ORDER BY 1";
 
+  @Parameter int formatVersion;
   @TempDir Path directory;
   @TempDir Path restoredDirectory;
   private TestCluster source;
@@ -37,7 +42,7 @@ class ReleasedBackupTest {
         List.of(
             "tar",
             "-xzf",
-            "src/test/resources/released/format-5-backup.tar.gz",
+            "src/test/resources/released/format-%d-backup.tar.gz".formatted(formatVersion),
             "-C",
             directory.toString()));
   }

@@ -21,7 +21,7 @@ class ReleasedDataTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "format-2", "0.2.0", "0.3.0", "format-4", "0.4.0"})
+  @ValueSource(strings = {"0.1.0", "format-2", "0.2.0", "0.3.0", "format-4", "0.4.0", "0.5.0"})
   void opensDataOfRelease(String version) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture(version, cluster.getAddress(0).port());
@@ -52,7 +52,8 @@ class ReleasedDataTest {
 
   /** scripts/create-migration-fixture has the rows and the migration. */
   @ParameterizedTest
-  @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "0.3.0", "format-5"})
+  @ValueSource(
+      strings = {"format-1", "format-2", "format-3", "format-4", "0.3.0", "format-5", "format-6"})
   void completesAMigrationThatSigkillInterrupted(String version) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture(version + "-migration", cluster.getAddress(0).port());
@@ -75,7 +76,7 @@ class ReleasedDataTest {
 
   /** scripts/create-cascade-fixture has the rows and the delete. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 3, 4, 5})
+  @ValueSource(ints = {1, 3, 4, 5, 6})
   void completesALongCascadeAndActivatesTheLatestVersion(int formatVersion) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture("format-%d-cascade".formatted(formatVersion), cluster.getAddress(0).port());

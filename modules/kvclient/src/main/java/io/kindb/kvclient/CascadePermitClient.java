@@ -8,7 +8,6 @@ import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -182,9 +181,7 @@ public final class CascadePermitClient {
             UpdateCascadePermit.GATEWAY_HOLDER_ID,
             action,
             action == Action.ACQUIRE ? computePermitCount(gateway) : 0,
-            gateway.clusterVersion().isActive(ClusterFeature.WEIGHTED_CASCADE_PERMITS)
-                ? stepCount
-                : 0);
+            stepCount);
     return sendUpdate(gateway, update, REQUEST_TIMEOUT_MILLIS);
   }
 }

@@ -3,8 +3,6 @@ package io.kindb.kvclient;
 import io.kindb.partition.protocol.CommitPermitRequest;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -31,15 +29,13 @@ final class CommitPermitClient {
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
   private final EventLoop loop;
-  private final ClusterVersion clusterVersion;
   private final ClusterView cluster;
 
   /** The nodes whose latest call has failed. They get requests, but no commit waits for them. */
   private final Set<Integer> unreachableNodeIds = new HashSet<>();
 
-  CommitPermitClient(EventLoop loop, ClusterVersion clusterVersion, ClusterView cluster) {
+  CommitPermitClient(EventLoop loop, ClusterView cluster) {
     this.loop = loop;
-    this.clusterVersion = clusterVersion;
     this.cluster = cluster;
   }
 
@@ -49,8 +45,7 @@ final class CommitPermitClient {
       TransactionId age,
       Runnable cancellationCheck,
       Supplier<Promise<CommitOutcome>> attempt) {
-    if (!request.mayExceedBytes(MIN_COUNTED_BYTES)
-        || !clusterVersion.isActive(ClusterFeature.COMMIT_PERMITS)) {
+    if (!request.mayExceedBytes(MIN_COUNTED_BYTES)) {
       return attempt.get();
     }
     Promise<Unit> granted = Promise.done();

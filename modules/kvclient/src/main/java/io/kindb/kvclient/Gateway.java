@@ -52,7 +52,7 @@ public record Gateway(
         new DescendantCounter(loop),
         new LockRegistry(loop, router, followedTerms),
         roundMonitor,
-        new SharedBarriers(loop, router, cluster, runtime.getClusterVersion(), roundMonitor),
+        new SharedBarriers(loop, router, cluster, roundMonitor),
         new ClosedTimestamps(),
         new AtomicInteger(),
         new EnumMap<>(RetryException.Reason.class));

@@ -10,8 +10,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
@@ -67,7 +65,6 @@ public final class PartitionRouter {
   /** Paces the work of the batched steps that this loop has received. */
   private final PriorityDispatcher localDispatcher;
 
-  private final ClusterVersion clusterVersion;
   private final PingLimiter pingLimiter;
   private final SlowRequestLog slowRequestLog = new SlowRequestLog();
   private final NodeClocks nodeClocks;
@@ -95,13 +92,12 @@ public final class PartitionRouter {
     this.loop = loop;
     cancellableWaits = new CancellableWaits(loop);
     this.cluster = cluster;
-    clusterVersion = runtime.getClusterVersion();
     requestDispatcher = new PriorityDispatcher(loop, WindowSettings::forClass);
     batchDispatcher = new PriorityDispatcher(loop, _ -> WindowSettings.STEP_BATCHES);
     localDispatcher = new PriorityDispatcher(loop, _ -> WindowSettings.PACED_STEPS);
     nodeClocks = new NodeClocks(loop);
     forwardedRows = new ForwardedRows(loop, this);
-    routeRefresher = new RouteRefresher(loop, clusterVersion, this::getRoute);
+    routeRefresher = new RouteRefresher(loop, this::getRoute);
     pingLimiter = new PingLimiter(this::getPeerCount);
   }
 
@@ -163,7 +159,7 @@ public final class PartitionRouter {
    * Sends {@code request} once, in one call with the other batched requests of this turn to {@code
    * nodeId}. The response arrives with the last of theirs. Yields nothing if no leader responds,
    * whether or not the request has run, and fails if its handler does. The partition sees {@code
-   * nodeId} as the source. Needs {@link ClusterFeature#REQUEST_BATCHES}.
+   * nodeId} as the source.
    */
   @SuppressWarnings("unchecked")
   public <R extends PartitionResponse> Promise<Optional<R>> sendInBatch(
@@ -187,7 +183,7 @@ public final class PartitionRouter {
   public <R extends PartitionResponse> Promise<R> sendBatchedOrRefuse(
       int partitionId, PartitionRequest<R> request) {
     int nodeId = findRequestBatchNodeId(partitionId);
-    if (nodeId == Network.NO_NODE || !clusterVersion.isActive(ClusterFeature.REQUEST_BATCHES)) {
+    if (nodeId == Network.NO_NODE) {
       return sendOrRefuse(partitionId, request);
     }
     return sendInBatch(nodeId, partitionId, request, WorkClass.FOREGROUND, BATCH_TIMEOUT_MILLIS)

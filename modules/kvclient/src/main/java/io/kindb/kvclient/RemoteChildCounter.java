@@ -5,9 +5,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.partition.protocol.PartitionRequest.CountChildren;
 import io.kindb.partition.protocol.PartitionResponse.ChildCount;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,9 +18,6 @@ public record RemoteChildCounter(Gateway gateway) implements DescendantCounter.S
   @Override
   public Promise<Optional<ChildCount>> countChildren(
       int partitionId, CountChildren request, boolean awaitsElection) {
-    if (!gateway.clusterVersion().isActive(ClusterFeature.WEIGHTED_CASCADE_PERMITS)) {
-      return Promise.of(Optional.of(new ChildCount(request.targets().size(), 0, List.of())));
-    }
     long waitMillis = awaitsElection ? ELECTION_WAIT_MILLIS : 0;
     PartitionRouter router = gateway.router();
     return router

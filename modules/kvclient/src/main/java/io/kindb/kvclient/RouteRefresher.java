@@ -1,8 +1,6 @@
 package io.kindb.kvclient;
 
 import io.kindb.partition.protocol.LeaderQuery;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.IntFunction;
@@ -19,14 +17,11 @@ final class RouteRefresher {
   private static final long QUERY_TIMEOUT_MILLIS = 500;
 
   private final EventLoop loop;
-  private final ClusterVersion clusterVersion;
   private final IntFunction<PartitionRoute> routes;
   private final Int2LongOpenHashMap nextQueryMillisByNodeId = new Int2LongOpenHashMap();
 
-  RouteRefresher(
-      EventLoop loop, ClusterVersion clusterVersion, IntFunction<PartitionRoute> routes) {
+  RouteRefresher(EventLoop loop, IntFunction<PartitionRoute> routes) {
     this.loop = loop;
-    this.clusterVersion = clusterVersion;
     this.routes = routes;
     nextQueryMillisByNodeId.defaultReturnValue(Long.MIN_VALUE);
   }
@@ -34,8 +29,7 @@ final class RouteRefresher {
   /** Queries the {@code loopCount} event loops of {@code nodeId}. A failure is ignored. */
   void refreshRoutes(int nodeId, int loopCount) {
     long nowMillis = loop.getMonotonicMillis();
-    if (nowMillis < nextQueryMillisByNodeId.get(nodeId)
-        || !clusterVersion.isActive(ClusterFeature.LEADER_QUERIES)) {
+    if (nowMillis < nextQueryMillisByNodeId.get(nodeId)) {
       return;
     }
     nextQueryMillisByNodeId.put(nodeId, nowMillis + MIN_QUERY_INTERVAL_MILLIS);

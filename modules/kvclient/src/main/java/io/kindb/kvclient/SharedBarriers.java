@@ -4,8 +4,6 @@ import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.BarrierRequest;
 import io.kindb.partition.protocol.BarrierRequest.Answer;
 import io.kindb.partition.protocol.BarrierRequest.Result;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
@@ -63,7 +61,6 @@ public final class SharedBarriers {
   private final EventLoop loop;
   private final PartitionRouter router;
   private final ClusterView cluster;
-  private final ClusterVersion clusterVersion;
   private final RoundMonitor roundMonitor;
   private final LinkedHashMap<BarrierRequest, Group> waitingGroups = new LinkedHashMap<>();
   private boolean busy;
@@ -80,16 +77,11 @@ public final class SharedBarriers {
   private long contentionEndMillis = Long.MIN_VALUE;
 
   SharedBarriers(
-      EventLoop loop,
-      PartitionRouter router,
-      ClusterView cluster,
-      ClusterVersion clusterVersion,
-      RoundMonitor roundMonitor) {
+      EventLoop loop, PartitionRouter router, ClusterView cluster, RoundMonitor roundMonitor) {
     this.roundMonitor = roundMonitor;
     this.loop = loop;
     this.router = router;
     this.cluster = cluster;
-    this.clusterVersion = clusterVersion;
   }
 
   /** Starts to answer the requests of other loops. */
@@ -122,8 +114,7 @@ public final class SharedBarriers {
     int nodeId = router.getLeaderNodeId(COORDINATING_PARTITION_ID);
     if (nodeId == Network.NO_NODE
         || router.isLeaderMissing(COORDINATING_PARTITION_ID)
-        || loop.getMonotonicMillis() < avoidanceEndMillis
-        || !clusterVersion.isActive(ClusterFeature.SHARED_BARRIERS)) {
+        || loop.getMonotonicMillis() < avoidanceEndMillis) {
       return joinNextBarrier(request, runner);
     }
     long startMillis = loop.getMonotonicMillis();

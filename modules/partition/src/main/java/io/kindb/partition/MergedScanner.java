@@ -5,8 +5,6 @@ import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 record MergedScanner(
     EventLoop loop,
-    ClusterVersion clusterVersion,
     int sourceNodeId,
     MergedScan request,
     IntFunction<@Nullable PartitionLeader> leaders) {
@@ -48,8 +45,7 @@ record MergedScanner(
 
   private long computeBarrierDebtMillis() {
     long debtMillis = 0;
-    if (request.scan().time() instanceof ReadTime.CloseBarrier
-        && clusterVersion.isActive(ClusterFeature.BARRIER_ARBITERS)) {
+    if (request.scan().time() instanceof ReadTime.CloseBarrier) {
       for (int partitionId : request.partitionIds()) {
         PartitionLeader leader = leaders.apply(partitionId);
         if (leader != null) {

@@ -435,12 +435,7 @@ public final class PartitionHost implements StateMachine.Factory {
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {
-    return new MergedScanner(
-            context.loop(),
-            context.runtime().getClusterVersion(),
-            sourceNodeId,
-            request,
-            this::findLeader)
+    return new MergedScanner(context.loop(), sourceNodeId, request, this::findLeader)
         .answerScan(batch -> handleBatch(sourceNodeId, batch));
   }
 

@@ -30,7 +30,6 @@ import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.partition.state.StaleEntryStore;
 import io.kindb.replication.Replica;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -218,8 +217,7 @@ final class PartitionLeader {
     if (!holders.isEmpty()) {
       effects.add(new Effect.HandOverLocks(holders));
     }
-    if (leadership.hasFeature(ClusterFeature.HISTORY_HANDOVER)
-        && (leadership.history.coversGlobalSnapshot() || reads.getBarriers().hasRecentBarrier())) {
+    if (leadership.history.coversGlobalSnapshot() || reads.getBarriers().hasRecentBarrier()) {
       // The history includes the lazy and the gated proposals, so they precede it in the log.
       leadership.flushProposals();
       leadership.releaseGatedProposals();
@@ -324,9 +322,7 @@ final class PartitionLeader {
               new Effect.ComputeChecksum(
                   checksumId,
                   leadership.context.runtime().getClusterVersion().getActive(),
-                  leadership.hasFeature(ClusterFeature.CHECKSUM_PROPOSAL_IDS)
-                      ? leadership.nextTimestamp()
-                      : 0));
+                  leadership.nextTimestamp()));
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };

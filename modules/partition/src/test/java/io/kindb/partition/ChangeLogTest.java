@@ -15,7 +15,6 @@ import io.kindb.partition.protocol.PartitionResponse.Changes;
 import io.kindb.partition.protocol.PartitionResponse.LogPage;
 import io.kindb.partition.protocol.PartitionResponse.LogUnavailable;
 import io.kindb.partition.state.LogBlocks;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,16 +22,6 @@ import org.junit.jupiter.api.Test;
 class ChangeLogTest extends PartitionTestBase {
   private static final long HOLDER_ID = 1;
   private static final int MAX_BYTES = 1 << 20;
-
-  ChangeLogTest() {
-    partition
-        .simulation
-        .getNodes()
-        .getFirst()
-        .getProcess()
-        .getClusterVersion()
-        .observeVersion(ClusterVersion.LATEST, "the test");
-  }
 
   @Test
   void nothingIsStoredWithoutAHold() {

@@ -33,12 +33,6 @@ class HistoryHandoverTest extends PartitionTestBase {
 
   @BeforeEach
   void insertRow() {
-    partition
-        .host
-        .getContext()
-        .runtime()
-        .getClusterVersion()
-        .observeVersion(ClusterVersion.LATEST, "the test");
     commit(insertParent(ALONE, 1, 10));
   }
 

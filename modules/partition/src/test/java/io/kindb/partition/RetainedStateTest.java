@@ -10,7 +10,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.testing.ExpectedFailure;
@@ -33,12 +32,6 @@ class RetainedStateTest extends PartitionTestBase {
   /** Parents 1 and 2 have enough children for a range deletion. */
   @BeforeEach
   void insertRows() {
-    partition
-        .host
-        .getContext()
-        .runtime()
-        .getClusterVersion()
-        .observeVersion(ClusterVersion.LATEST, "the test");
     for (int parentId = 1; parentId <= 5; parentId++) {
       commit(insertParent(ALONE, parentId, 0));
     }

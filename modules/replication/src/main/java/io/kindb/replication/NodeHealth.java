@@ -88,13 +88,6 @@ public record NodeHealth(
         hasSlowReads);
   }
 
-  /**
-   * Returns what cluster version 4 can encode. A peer uses only {@link #isDegraded} of its flags.
-   */
-  public NodeHealth toVersion4() {
-    return new NodeHealth(hasSlowDisk, isDegraded(), linkedNodeIds);
-  }
-
   /** Returns whether the node should pass all its leaderships to others. */
   public boolean isDegraded() {
     return hasSlowDisk

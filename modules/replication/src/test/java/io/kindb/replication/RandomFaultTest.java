@@ -39,7 +39,9 @@ final class RandomFaultTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void losesNothingToARestoreDuringAnUpgrade(long seed) {
-    new FaultScenario(seed, ClusterVersion.OLDEST, DiskFaults.ONE_RESTORE).scheduleUpgrade().run();
+    new FaultScenario(seed, /* clusterVersion= */ 4, DiskFaults.ONE_RESTORE)
+        .scheduleUpgrade()
+        .run();
   }
 
   @ParameterizedTest(name = "seed={0}")

@@ -235,7 +235,7 @@ final class RestartRuleTest {
 
   @Test
   void rebootBeforeTheActivationNeedsOnlyAMajority() {
-    cluster = createCluster(ClusterVersion.OLDEST);
+    cluster = createCluster(/* clusterVersion= */ 4);
     cutPower();
     startNodes(2, 3);
     cluster.nodes.forEach(TestNode::activateLatestVersion);

@@ -2,7 +2,6 @@ package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,9 +10,6 @@ final class SlowLinkTest {
   @Test
   void snapshotOfWideValuesKeepsTheLinkUp() {
     TestCluster cluster = TestCluster.createWithGroups(1, 4, 1, ReplicationOptions.DEFAULT);
-    for (TestNode node : cluster.nodes) {
-      node.machine.getProcess().getClusterVersion().observeVersion(ClusterVersion.LATEST, "test");
-    }
     byte[] value = cluster.createCommand(5_000_000);
     byte[] key = TestStateMachine.getKey(0, value);
     for (TestNode node : cluster.nodes.subList(0, 3)) {

@@ -17,7 +17,7 @@ public final class ClusterVersion {
    * The oldest version that a node writes. Earlier ones are read from disk, after a stop of all
    * nodes.
    */
-  public static final int OLDEST = 4;
+  public static final int OLDEST = 6;
 
   /** The newest version that this release defines. */
   public static final int LATEST = 7;

@@ -121,13 +121,7 @@ final class SqlLayer {
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
     var analyzer = new QueryInspector(FUNCTIONS, new SystemRelations(sources));
     if (loop.getIndex() == 0) {
-      new DefinitionUpgrader(
-              loop,
-              schemas,
-              schemaChanger,
-              analyzer,
-              gateway.clusterVersion(),
-              control::isMetadataLeader)
+      new DefinitionUpgrader(loop, schemas, schemaChanger, analyzer, control::isMetadataLeader)
           .watchCatalog();
       slots.scheduleClockAdvance();
       slots.scheduleCleanup(control::isMetadataLeader);

@@ -16,7 +16,6 @@ import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.AuditWorker;
@@ -147,13 +146,6 @@ class AuditorTest {
 
   @Test
   void repeatedChecksumRequestIsNoDivergence() {
-    for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      cluster
-          .getNode(nodeId)
-          .getProcess()
-          .getClusterVersion()
-          .observeVersion(ClusterVersion.LATEST, "the test");
-    }
     int[] requestCount = {0};
     client.gate.holdEnvelopes(
         envelope ->

@@ -7,7 +7,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.AuditWorker;
@@ -29,14 +28,6 @@ class SketchAuditorTest extends AuditorTest {
 
   @BeforeEach
   void activateLatestVersion() {
-    for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      cluster
-          .getNode(nodeId)
-          .getProcess()
-          .getClusterVersion()
-          .observeVersion(ClusterVersion.LATEST, "the test");
-    }
-    client.gateway.clusterVersion().observeVersion(ClusterVersion.LATEST, "the test");
     cluster.simulation.setCallObserver(
         (_, _, request, _) -> {
           if (request instanceof AuditWorker.Slice slice && slice.mismatches() != null) {

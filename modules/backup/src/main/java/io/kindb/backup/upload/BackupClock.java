@@ -4,7 +4,6 @@ import io.kindb.backup.archive.ClockStep;
 import io.kindb.backup.archive.Cut;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.OperationalFailure;
@@ -48,9 +47,6 @@ final class BackupClock {
   /** Yields the cut after {@code previous}, with the median time of this node and its peers. */
   Promise<Cut> drawCut(Cut previous, List<Integer> peerNodeIds) {
     Cut local = Cut.drawCut(runtime);
-    if (!runtime.getClusterVersion().isActive(ClusterFeature.BACKUP_CLOCK_CHECKS)) {
-      return Promise.of(local);
-    }
     long monotonicMillis = loop.getMonotonicMillis();
     if (firstTimestamp == Long.MAX_VALUE) {
       firstTimestamp = local.timestamp();

@@ -17,7 +17,6 @@ import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
@@ -107,10 +106,6 @@ final class BackupContext {
 
   BackupClock getClock() {
     return requireNonNull(clock, "the cluster has no backup");
-  }
-
-  boolean isActive(ClusterFeature feature) {
-    return gateway.clusterVersion().isActive(feature);
   }
 
   @Nullable BackupState findState() {

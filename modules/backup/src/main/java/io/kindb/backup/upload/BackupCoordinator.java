@@ -14,7 +14,6 @@ import io.kindb.control.metadata.LogHoldUpdate;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -129,16 +128,15 @@ public final class BackupCoordinator {
       return BackupResponse.Status.NONE;
     }
     String delay = findDelay(state);
-    boolean hasOptions = context.isActive(ClusterFeature.BACKUP_COMMAND_OPTIONS);
     return new BackupResponse.Status(
         state.url(),
         state.phase() != BackupState.Phase.STOPPED,
         state.publishedRanges(),
         state.isRangeOpen(),
         delay != null ? delay : findRestriction(state),
-        hasOptions && delay == null,
-        hasOptions && state.phase() == BackupState.Phase.STOPPING,
-        hasOptions ? state.retentionSeconds() : 0);
+        delay == null,
+        state.phase() == BackupState.Phase.STOPPING,
+        state.retentionSeconds());
   }
 
   /** Returns why the backup makes no progress, or null. */
@@ -166,10 +164,7 @@ public final class BackupCoordinator {
       return null;
     }
     if (!state.isRangeOpen()) {
-      // Without isAdvancing, a command would take it for a delay, and stop waiting for the base.
-      return context.isActive(ClusterFeature.BACKUP_COMMAND_OPTIONS)
-          ? "the latest writes are not restorable until a new base is complete"
-          : null;
+      return "the latest writes are not restorable until a new base is complete";
     }
     Cut end = state.publishedRanges().getLast().latest();
     return end.hasSynchronizedClocks()
@@ -283,9 +278,7 @@ public final class BackupCoordinator {
     } else if (isOwner) {
       return requireNonNull(previous).index().ownerId();
     }
-    return context.isActive(ClusterFeature.BACKUP_OWNERSHIP)
-        ? context.loop.getRandom().nextLong()
-        : 0;
+    return context.loop.getRandom().nextLong();
   }
 
   private Promise<BackupResponse> saveAsOwner(BackupState state) {

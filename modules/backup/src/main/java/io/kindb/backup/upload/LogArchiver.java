@@ -12,7 +12,6 @@ import io.kindb.control.metadata.LogHoldUpdate;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.replication.Replica;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -202,10 +201,7 @@ record LogArchiver(BackupContext context) {
             .orElse(state.index())
             .withLogEnd(chainId, end)
             .withoutBasesBefore(minBaseId)
-            .withRetention(
-                context.isActive(ClusterFeature.BACKUP_COMMAND_OPTIONS)
-                    ? state.retentionSeconds()
-                    : 0)
+            .withRetention(state.retentionSeconds())
             .withTimestamp(context.getExpectedIndex().drawTimestamp(context.loop.getRandom()));
     return context.saveState(
         state

@@ -9,7 +9,6 @@ import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -65,11 +64,9 @@ public final class LogUpload {
             .boxed()
             .toList();
     long maxHeldBytes =
-        gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_LOG_PAGES)
-            ? Math.min(
-                MAX_SHORT_LOG_BYTES,
-                gateway.loop().getMemoryBudget().getCapacityBytes() / SHORT_LOG_DIVISOR)
-            : 0;
+        Math.min(
+            MAX_SHORT_LOG_BYTES,
+            gateway.loop().getMemoryBudget().getCapacityBytes() / SHORT_LOG_DIVISOR);
     long startTimestamp = request.interval().startTimestamp();
     return Parallel.forEach(
             partitionIds,

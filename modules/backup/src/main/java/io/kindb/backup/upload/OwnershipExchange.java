@@ -6,7 +6,6 @@ import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.backup.protocol.Ownership;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -81,9 +80,6 @@ final class OwnershipExchange {
   /** Yields this node's ownership after it has merged those of the members. */
   private Promise<Ownership> exchangeOwnership() {
     Ownership local = file.getOwnership();
-    if (!gateway.clusterVersion().isActive(ClusterFeature.BACKUP_OWNERSHIP)) {
-      return Promise.of(local);
-    }
     return Parallel.map(listMemberIds(), nodeId -> callMember(nodeId, local))
         .then(
             answers -> {

@@ -22,7 +22,6 @@ import io.kindb.control.plan.WrittenTable;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -346,10 +345,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
             staging.listTimestampedTableIds(),
             staging.holdsRowLocks());
     return running
-        .runBatch(
-            stage.planBatch(
-                jobs.gateway().clusterVersion().isActive(ClusterFeature.COMMITTING_ELEMENTS)),
-            settings)
+        .runBatch(stage.planBatch(), settings)
         .map(
             unit -> {
               staging.setCommitCatalog(

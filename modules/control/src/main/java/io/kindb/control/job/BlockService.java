@@ -14,7 +14,6 @@ import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.metadata.MetadataState;
 import io.kindb.control.metadata.OpenBlock;
 import io.kindb.control.metadata.RollbackElements;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -49,10 +48,7 @@ public final class BlockService {
     MetadataState state = leadership.getState();
     Job job = state.findJob(jobId);
     MetadataCommand command =
-        job != null
-                && job.acceptsBatch(batch.number())
-                && ClusterFeature.INHERITED_ROLLBACKS.isActiveIn(
-                    state.image().topology().clusterVersion())
+        job != null && job.acceptsBatch(batch.number())
             ? new RollbackElements(job).compactBatch(jobId, batch)
             : new MetadataCommand.StartBatch(jobId, batch, List.of());
     return leadership.propose(command).then(_ -> awaitBatch(jobId, batch.number()));

@@ -17,7 +17,6 @@ import io.kindb.control.metadata.MetadataState;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.Gateway;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -176,8 +175,7 @@ public final class JobRunner {
 
   private boolean canDetachJob(long version) {
     MetadataState state = leadership.getState();
-    return ClusterFeature.BACKGROUND_JOBS.isActiveIn(state.image().topology().clusterVersion())
-        && state.getCatalogVersion() == version
+    return state.getCatalogVersion() == version
         && state.backgroundJobs().size() < MAX_BACKGROUND_JOB_COUNT
         && getJob().canRunInBackground();
   }

@@ -15,7 +15,6 @@ import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.Gateway;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Database;
@@ -57,12 +56,11 @@ public final class JobSubmitter implements SchemaChanger {
                   Catalog base = jobBase.catalog();
                   SchemaChange change = jobBase.bindChange(base, binder);
 
-                  boolean rewritesOnline =
-                      jobs.gateway().clusterVersion().isActive(ClusterFeature.ONLINE_REWRITES);
                   var checks = new PendingChecks(base, change.target(), renamer);
                   List<RolloutStep> steps =
                       jobs.applyTimeZone(
-                          SchemaChangePlanner.planChange(base, change, rewritesOnline).stream()
+                          SchemaChangePlanner.planChange(base, change, /* rewritesOnline= */ true)
+                              .stream()
                               .map(checks::convertStep)
                               .toList(),
                           settings.timeZone());

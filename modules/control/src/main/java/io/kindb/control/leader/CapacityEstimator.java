@@ -3,7 +3,6 @@ package io.kindb.control.leader;
 import io.kindb.control.image.Topology;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
-import io.kindb.runtime.ClusterFeature;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,11 +57,9 @@ final class CapacityEstimator {
   }
 
   List<Integer> listUnreportedNodeIds(Topology topology) {
-    return ClusterFeature.DISK_REPORTS.isActiveIn(topology.clusterVersion())
-        ? topology.members().keySet().stream()
-            .filter(nodeId -> monitor.findDiskReport(nodeId) == null)
-            .toList()
-        : List.of();
+    return topology.members().keySet().stream()
+        .filter(nodeId -> monitor.findDiskReport(nodeId) == null)
+        .toList();
   }
 
   /** Returns the bytes that each member can hold, if it has reported them. */

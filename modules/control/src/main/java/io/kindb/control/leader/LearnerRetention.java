@@ -3,7 +3,6 @@ package io.kindb.control.leader;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
-import io.kindb.runtime.ClusterFeature;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,8 +24,7 @@ final class LearnerRetention {
 
   /** Returns whether {@code nodeId} is a dead member whose replicas are kept as learners. */
   boolean isAwaited(Topology topology, int nodeId) {
-    return ClusterFeature.RETAINED_LEARNERS.isActiveIn(topology.getActiveVersion())
-        && hasState(topology, nodeId, Member.State.DEAD)
+    return hasState(topology, nodeId, Member.State.DEAD)
         && monitor.getSilenceMillis(nodeId) < MAX_SILENCE_MILLIS;
   }
 

@@ -11,7 +11,6 @@ import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -30,6 +29,10 @@ import org.slf4j.LoggerFactory;
  */
 final class TopologyManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyManager.class);
+
+  /** Positive, and below the version of every {@link io.kindb.runtime.ClusterFeature}. */
+  private static final int VERSION_WITHOUT_FEATURES = 3;
+
   private static final long UPDATE_INTERVAL_MILLIS = 200;
   private static final long LOAD_POLL_INTERVAL_MILLIS = 15_000;
 
@@ -69,7 +72,7 @@ final class TopologyManager {
    * upgraded.
    */
   Promise<Unit> clearVersion1Cascades() {
-    return changeTopology(_ -> TopologyChange.createUpgrade(ClusterVersion.OLDEST - 1));
+    return changeTopology(_ -> TopologyChange.createUpgrade(VERSION_WITHOUT_FEATURES));
   }
 
   void recordHeartbeat(

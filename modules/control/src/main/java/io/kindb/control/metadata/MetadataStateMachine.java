@@ -9,7 +9,6 @@ import io.kindb.control.image.ImageUpdate;
 import io.kindb.replication.CommittedState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Disk;
@@ -115,10 +114,9 @@ public final class MetadataStateMachine implements StateMachine {
   }
 
   private byte[] encodeCommand(MetadataCommand command) {
-    boolean isStamped = state != null && clusterVersion.isActive(ClusterFeature.CHANGE_LOG);
     return clusterVersion.encode(
         COMMAND_CODEC,
-        isStamped ? new MetadataCommand.Stamped(clock.nextTimestamp(), command) : command);
+        state != null ? new MetadataCommand.Stamped(clock.nextTimestamp(), command) : command);
   }
 
   @Override

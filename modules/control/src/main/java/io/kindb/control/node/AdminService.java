@@ -10,7 +10,6 @@ import io.kindb.control.membership.ClusterInitializer;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -108,8 +107,6 @@ record AdminService(
                     pendingMoveCount,
                     nodes,
                     topology.getActiveVersion(),
-                    ClusterFeature.PLACEMENT_WARNINGS.isActiveIn(topology.getActiveVersion())
-                        ? PlacementWarnings.listWarnings(topology)
-                        : List.of()));
+                    PlacementWarnings.listWarnings(topology)));
   }
 }

@@ -9,7 +9,6 @@ import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.replication.node.ReplicationNode;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -90,9 +89,7 @@ final class ImageWatcher {
         awaitsPinRelease(),
         store.getImage().catalog().version(),
         replication.hasUnreportedRestore(),
-        ClusterFeature.DISK_REPORTS.isActiveIn(store.getTopology().clusterVersion())
-            ? replication.getDiskReport()
-            : null);
+        replication.getDiskReport());
   }
 
   private boolean servesReads(NodeDescriptor identity) {

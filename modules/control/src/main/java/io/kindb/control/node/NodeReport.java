@@ -8,7 +8,6 @@ import io.kindb.replication.GroupStatus;
 import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.node.ReplicationNode;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
@@ -102,8 +101,7 @@ record NodeReport(
   /** Yields this report with its loads. {@code rateGetter} is called on the partition's loop. */
   Promise<NodeReport> collectLoads(
       NodeRuntime runtime, ReplicationNode replication, IntFunction<@Nullable Long> rateGetter) {
-    if (ledPartitions.isEmpty()
-        || !runtime.getClusterVersion().isActive(ClusterFeature.PARTITION_LOADS)) {
+    if (ledPartitions.isEmpty()) {
       return Promise.of(this);
     }
     int loopCount = runtime.getEventLoops().size();
@@ -143,12 +141,9 @@ record NodeReport(
         .toList();
   }
 
-  private static NodeStatus.@Nullable Resources describeResources(
+  private static NodeStatus.Resources describeResources(
       NodeRuntime runtime, ReplicationNode replication) {
     DiskReport disk = replication.getDiskReport();
-    if (!runtime.getClusterVersion().isActive(ClusterFeature.QUERY_STATISTICS)) {
-      return null;
-    }
     return new NodeStatus.Resources(
         replication.getHost(runtime.getEventLoop(0)).getHealthView().local().loopDelayMicros(),
         disk.usage().dataBytes(),

@@ -1,6 +1,5 @@
 package io.kindb.control.node;
 
-import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.NodeStatus;
@@ -14,7 +13,6 @@ import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.replication.GroupStatus;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Parallel;
@@ -81,10 +79,6 @@ final class PollingInspector implements ClusterInspector {
 
   @Override
   public Promise<byte[]> fetchEncryptionKey() {
-    if (!ClusterFeature.CHANGE_LOG.isActiveIn(store.getTopology().clusterVersion())) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "an encryption key needs every node to run this release");
-    }
     return client
         .sendForStatement(new MetadataRequest.GetEncryptionKey(), SqlState.SERIALIZATION_FAILURE)
         .map(response -> ((MetadataResponse.EncryptionKey) response).key());

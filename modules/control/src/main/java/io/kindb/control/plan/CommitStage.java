@@ -67,16 +67,14 @@ public final class CommitStage {
    * Returns the versions before the decision, with those that follow a decision to commit. Rows are
    * committed under a version of this batch, which is transitional, so no dump has them without the
    * view.
-   *
-   * @param canListElements whether the versions may have {@link CopyMark#committingIds}
    */
-  public BatchPlan planBatch(boolean canListElements) {
+  public BatchPlan planBatch() {
     // An unavailable partition stops a rollout. It should stop one for which no statement waits.
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(staged.shared(), List.of(), /* needsVersion= */ isObservable),
-            new BatchPlan.Stage(createPreparedCatalog(false, canListElements), List.of()),
-            new BatchPlan.Stage(createPreparedCatalog(true, canListElements), List.of()));
+            new BatchPlan.Stage(createPreparedCatalog(false), List.of()),
+            new BatchPlan.Stage(createPreparedCatalog(true), List.of()));
     return BatchPlan.create(
         staged, staged.shared(), stages, raiseEpochs(listPublishedCatalogs()), List.of());
   }
@@ -127,7 +125,7 @@ public final class CommitStage {
    * rows. The keys of a table without stored rows are public at once: they act only after the
    * commit.
    */
-  private Catalog createPreparedCatalog(boolean keysSuspended, boolean canListElements) {
+  private Catalog createPreparedCatalog(boolean keysSuspended) {
     var tables = new TreeMap<Integer, Table>();
     for (Table table : staged.shared().tables()) {
       if (isInBase(table.id())) {
@@ -153,7 +151,7 @@ public final class CommitStage {
     Catalog prepared =
         Elements.withContents(
             staged.shared(), staged.view().nextId(), tables.values(), keys.values());
-    return isObservable && canListElements
+    return isObservable
         ? CopyMark.getMark(prepared)
             .withCommittingIds(
                 CatalogDelta.compute(staged.base(), staged.view()).collectElementIds())

@@ -6,7 +6,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
@@ -36,9 +35,6 @@ final class ChangeMerger {
   private static final int ROW_OVERHEAD_BYTES = 160;
   private static final int EVENT_OVERHEAD_BYTES = 48;
   private static final int READ_CONCURRENCY = 64;
-
-  /** Applies while a leader of the previous release may return a large entry with any page. */
-  private static final int UNLIMITED_READ_CONCURRENCY = 3;
 
   private static final int MAX_RESULT_COUNT = 512;
   private static final long MIN_POLL_INTERVAL_MILLIS = 100;
@@ -170,16 +166,12 @@ final class ChangeMerger {
                 buffer -> buffer.resolvedTimestamp < pollTimestamp && buffer.sizeBytes < pageBytes)
             .sorted(Comparator.comparingLong(buffer -> buffer.resolvedTimestamp))
             .toList();
-    int maxEntryBytes =
-        hold.gateway().clusterVersion().isActive(ClusterFeature.ENTRY_LIMIT_OF_PAGES)
-            ? MAX_PAGE_BYTES
-            : 0;
     Map<Boolean, List<PartitionBuffer>> groups =
         pending.stream().collect(Collectors.partitioningBy(buffer -> buffer.expectsLargeEntry));
     return Parallel.forEach(
             requireNonNull(groups.get(false)),
-            maxEntryBytes > 0 ? READ_CONCURRENCY : UNLIMITED_READ_CONCURRENCY,
-            buffer -> readPage(buffer, maxEntryBytes))
+            READ_CONCURRENCY,
+            buffer -> readPage(buffer, MAX_PAGE_BYTES))
         .then(
             _ ->
                 Parallel.forEach(

@@ -14,7 +14,6 @@ import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.PinnedSnapshot;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.kvclient.system.InternalRows;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -115,10 +114,6 @@ public final class ReplicationSlots {
       Owner owner,
       Supplier<Promise<PinnedSnapshot>> snapshotTaker,
       Runnable cancellationCheck) {
-    if (!gateway.clusterVersion().isActive(ClusterFeature.LOGICAL_REPLICATION)) {
-      throw SqlException.createUnsupported(
-          "a replication slot before the cluster's upgrade is finished");
-    }
     if (!SLOT_NAME.matcher(name).matches()) {
       throw new SqlException(
           SqlState.INVALID_NAME,

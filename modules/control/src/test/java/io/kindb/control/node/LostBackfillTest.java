@@ -13,7 +13,6 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.CatalogEditor;
 import io.kindb.control.scan.ScanTask;
 import io.kindb.replication.Replica;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
@@ -466,26 +465,6 @@ class LostBackfillTest {
   }
 
   @Test
-  void lossOfTheFirstChangeAfterAnUpgradeLeavesOlderTablesComplete() {
-    var cluster = new TestCluster(1, 4);
-    restartWithMaxVersion(cluster, ClusterVersion.OLDEST);
-    cluster.administer(new AdminRequest.Initialize(4, 3, 4));
-    cluster.waitUntilReady();
-    cluster.createParentsAndChildren(10, 100);
-    cluster.administer(new AdminRequest.Configure(1, null, null, null, null));
-    cluster.simulation.runFor(30_000);
-    restartWithMaxVersion(cluster, ClusterVersion.LATEST);
-    cluster.simulation.runFor(15_000);
-
-    applyPartialChange(cluster, LostBackfillTest::addIndex);
-
-    assertIncomplete(cluster, readThroughIndex(cluster.selectServingNode()));
-    assertThat(cluster.readRows("t").size()).isEqualTo(100);
-    LongStream.range(10, 30)
-        .forEach(key -> cluster.await(cluster.nodes.getFirst().insertRow("p", key)));
-  }
-
-  @Test
   void schemaChangeAfterACopyNeedsOnlyAMajorityOfEachPartition() {
     TestCluster cluster = createCluster(3);
     TestNode movedNode = cluster.nodes.get(1);
@@ -821,14 +800,6 @@ class LostBackfillTest {
 
   private static CatalogEditor addIndex(CatalogEditor editor) {
     return editor.addIndex("t", "t_b", Index.Kind.UNIQUE, "b");
-  }
-
-  private static void restartWithMaxVersion(TestCluster cluster, int maxClusterVersion) {
-    for (TestNode node : List.copyOf(cluster.nodes)) {
-      node.machine.kill();
-      node.machine.setMaxClusterVersion(maxClusterVersion);
-      cluster.restartNode(node);
-    }
   }
 
   private static List<DiskImage> copyDisks(List<TestNode> nodes) {

@@ -16,7 +16,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -66,7 +65,6 @@ public final class BarrierTimestamp {
   /** Estimates the debt of a slow barrier, if no partition reports one. */
   private static final int DEBT_PER_DURATION = 4;
 
-  /** Does not apply before cluster version 6, when slow barriers block commits. */
   private static final long MAX_ESTIMATED_DEBT_MILLIS = 2_000;
 
   /** A partial barrier opens at the partitions with a longer round trip first. */
@@ -123,12 +121,12 @@ public final class BarrierTimestamp {
   Promise<OptionalLong> choosePartialTimestamp(
       List<Integer> partitionIds, BarrierEntries entries, boolean isFirst) {
     boolean isNarrow = partitionIds.size() * NARROW_FRACTION_DIVISOR <= sender.getPartitionCount();
-    BarrierScope scope = isNarrow && supportsArbiters() ? BarrierScope.NARROW : BarrierScope.WIDE;
+    BarrierScope scope = isNarrow ? BarrierScope.NARROW : BarrierScope.WIDE;
     boolean awaitsDebt = isFirst || scope == BarrierScope.WIDE;
     return measurePartialRound(partitionIds, scope)
         .then(
             round ->
-                supportsArbiters() && round.durationMillis > MAX_PARTIAL_ROUND_MILLIS
+                round.durationMillis > MAX_PARTIAL_ROUND_MILLIS
                     ? Promise.of(EXPIRED)
                     : sender
                         .interruptOnCancel(
@@ -156,8 +154,7 @@ public final class BarrierTimestamp {
       List<Integer> partitionIds, BarrierScope scope) {
     long startMillis = gateway.loop().getMonotonicMillis();
     var round = new PartialRound();
-    PartitionRequest.Read<?> request =
-        createRequest(supportsArbiters() ? new ReadTime.BarrierProbe(scope) : ReadTime.LATEST);
+    PartitionRequest.Read<?> request = createRequest(new ReadTime.BarrierProbe(scope));
     return Parallel.map(
             partitionIds,
             partitionIds.size(),
@@ -233,7 +230,7 @@ public final class BarrierTimestamp {
         .interruptOnCancel(gateway.roundMonitor().awaitRecordedDebt())
         .then(
             _ -> {
-              if (!supportsArbiters() || (attemptIndex == 0 && !gateway.roundMonitor().isSlow())) {
+              if (attemptIndex == 0 && !gateway.roundMonitor().isSlow()) {
                 long roundMillis = gateway.roundMonitor().getLastRoundMillis();
                 return runBarrierRounds(computeTimeoutMillis(attemptIndex, roundMillis), null);
               }
@@ -250,10 +247,6 @@ public final class BarrierTimestamp {
                 timestamp == EXPIRED ? chooseWithBarrier(attemptIndex + 1) : Promise.of(timestamp));
   }
 
-  private boolean supportsArbiters() {
-    return gateway.clusterVersion().isActive(ClusterFeature.BARRIER_ARBITERS);
-  }
-
   /** Yields the timestamp, or {@link #EXPIRED}. */
   private Promise<Long> runBarrierRounds(long timeoutMillis, @Nullable BarrierArbiter arbiter) {
     TransactionId id = gateway.committer().createTransactionId();
@@ -262,11 +255,7 @@ public final class BarrierTimestamp {
     expiredPartitionIds.clear();
     return runRound(
             new ReadTime.OpenBarrier(
-                id,
-                timeoutMillis,
-                recordsTombstones,
-                arbiter,
-                supportsArbiters() ? BarrierScope.GLOBAL : BarrierScope.WIDE))
+                id, timeoutMillis, recordsTombstones, arbiter, BarrierScope.GLOBAL))
         .then(
             clock ->
                 arbiter == null
@@ -296,10 +285,7 @@ public final class BarrierTimestamp {
       long durationMillis, @Nullable BarrierArbiter arbiter, long timestamp) {
     if (!isDebtReported && durationMillis > 2 * RoundMonitor.MAX_FAST_ROUND_MILLIS) {
       long debtMillis = DEBT_PER_DURATION * durationMillis;
-      gateway
-          .roundMonitor()
-          .recordDebt(
-              supportsArbiters() ? Math.min(debtMillis, MAX_ESTIMATED_DEBT_MILLIS) : debtMillis);
+      gateway.roundMonitor().recordDebt(Math.min(debtMillis, MAX_ESTIMATED_DEBT_MILLIS));
     }
     if (durationMillis >= MIN_LOGGED_DURATION_MILLIS || (arbiter != null && timestamp == EXPIRED)) {
       LOGGER.info(
@@ -332,7 +318,7 @@ public final class BarrierTimestamp {
             1,
             null,
             partitionIds,
-            gateway.clusterVersion().isActive(ClusterFeature.PARTIAL_MERGED_SCANS));
+            /* allowsPartialAnswers= */ true);
   }
 
   /**
@@ -365,7 +351,7 @@ public final class BarrierTimestamp {
                 omittedIds.addAll(answer.omittedIds());
                 if (answer.page() != null) {
                   sender.recordConfirmation();
-                  isDebtReported |= time instanceof ReadTime.CloseBarrier && supportsArbiters();
+                  isDebtReported |= time instanceof ReadTime.CloseBarrier;
                   gateway.roundMonitor().recordDebt(answer.barrierDebtMillis());
                   timestamp = Math.max(timestamp, answer.page().timestamp());
                 }

@@ -18,7 +18,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.PageResult;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -386,7 +385,6 @@ public final class KeyReader {
         range.rowTableId() > 0
                 && recorder.findReadSet() != null
                 && requireNonNull(snapshot).isTimestampOpen()
-                && gateway.clusterVersion().isActive(ClusterFeature.FORWARDED_READS)
             ? gateway.router().getForwardedRows().openScan(range.getPartitionId())
             : null;
     return forwarded != null

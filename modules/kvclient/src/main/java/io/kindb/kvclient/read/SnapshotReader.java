@@ -14,7 +14,6 @@ import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResult;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.read.PinRegistry;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -169,11 +168,7 @@ final class SnapshotReader {
     List<Integer> readIds = readSet.listPartitionIds();
     var entries =
         new BarrierEntries(
-            sender,
-            gateway.clusterVersion().isActive(ClusterFeature.BARRIER_ENTRY_SCANS)
-                ? readSet.getEarlierEntryScans()
-                : List.of(),
-            1 << (target.getRestartCount() - 1));
+            sender, readSet.getEarlierEntryScans(), 1 << (target.getRestartCount() - 1));
     Promise<Unit> barrier =
         target
             .measureWait(

@@ -9,7 +9,6 @@ import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
@@ -67,8 +66,7 @@ public final class DeletePageBuilder {
   public List<DeleteLog.EncodedPage> encodePages(
       Leadership leadership, TransactionId deleteId, int roleId, long commitPageId) {
     ClusterVersion version = leadership.context.runtime().getClusterVersion();
-    boolean hasParentKeys = version.isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
-    long wallClockMicros = hasParentKeys && !roots.isEmpty() ? findTime(leadership, deleteId) : 0;
+    long wallClockMicros = roots.isEmpty() ? 0 : findTime(leadership, deleteId);
     var pages = new ArrayList<DeleteLog.EncodedPage>(1);
     for (int index = 0; index < changes.size(); ) {
       var page =
@@ -87,8 +85,7 @@ public final class DeletePageBuilder {
         byteCount += changes.get(index).computeSizeBytes();
         switch (changes.get(index)) {
           case DeletePage.DeletedRow row -> page.rows().add(row);
-          case DeletePage.NulledReference reference ->
-              page.references().add(hasParentKeys ? reference : reference.withParent(null));
+          case DeletePage.NulledReference reference -> page.references().add(reference);
           case DeletePage.WrittenRow row -> page.writtenRows().add(row);
         }
       }

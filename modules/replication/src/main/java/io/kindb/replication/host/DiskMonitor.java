@@ -7,12 +7,10 @@ import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.snapshot.DiskMeasurement;
 import io.kindb.replication.snapshot.DiskReservations;
 import io.kindb.replication.snapshot.OverdraftFile;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.Storage;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,10 +61,7 @@ public final class DiskMonitor {
   }
 
   public DiskReport getReport() {
-    DiskReport report = reservations.getReport();
-    return node.runtime().getClusterVersion().isActive(ClusterFeature.DISK_RESERVATIONS)
-        ? report
-        : new DiskReport(report.state(), report.usage(), List.of());
+    return reservations.getReport();
   }
 
   /** Runs {@code listener} after each change of the state. */

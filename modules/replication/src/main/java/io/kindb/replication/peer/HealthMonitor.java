@@ -5,7 +5,6 @@ import io.kindb.replication.NodeHealth;
 import io.kindb.replication.NodePhase;
 import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.wal.WriteAheadLog;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -85,8 +84,7 @@ final class HealthMonitor {
   }
 
   boolean reportsDivergence() {
-    return view.replicaProblems().hasDivergedReplica()
-        && runtime.getClusterVersion().isActive(ClusterFeature.DIVERGENCE_REPORTS);
+    return view.replicaProblems().hasDivergedReplica();
   }
 
   /** Thread-safe. */
@@ -144,9 +142,6 @@ final class HealthMonitor {
     ReplicaProblems replicaProblems =
         replicaProblemsByLoopIndex.values().stream()
             .reduce(ReplicaProblems.NONE, ReplicaProblems::mergeProblems);
-    // A delay or a round trip means nothing until the peers report theirs too.
-    boolean arePeersComparable =
-        runtime.getClusterVersion().isActive(ClusterFeature.HEALTH_MEASUREMENTS);
     var measured =
         new NodeHealth(
             tick < diskRecoveryTick,
@@ -155,24 +150,21 @@ final class HealthMonitor {
             /* hasSlowLoop= */ false,
             phase,
             replicaProblems.hasLaggingReplica(),
-            arePeersComparable ? loopDelay.totalMicros() : 0,
-            arePeersComparable ? measureRoundTrips(peers) : new TreeMap<>(),
-            arePeersComparable
-                ? runtime.getEventLoop(0).getMessenger().getLinkDelayNanos() / 1_000
-                : 0,
+            loopDelay.totalMicros(),
+            measureRoundTrips(peers),
+            runtime.getEventLoop(0).getMessenger().getLinkDelayNanos() / 1_000,
             /* hasHighLatency= */ false,
-            arePeersComparable ? loopDelay.readMicros() : 0,
+            loopDelay.readMicros(),
             /* hasSlowReads= */ false);
     List<Integer> missingNodeIds = listMissingNodeIds(peers);
     NodeHealth local =
         detectSlowness(
             new HealthView(localNodeId, measured, healthByNodeId, missingNodeIds, replicaProblems),
-            arePeersComparable ? loopDelay : LoopDelay.NONE);
+            loopDelay);
     if (tick % DELAY_LOG_INTERVAL_TICKS == 0) {
       logLongDelays(local);
     }
-    NodeHealth reported = local.withLinkedNodeIds(steadyNodeIds);
-    reportedHealth = arePeersComparable ? reported : reported.toVersion4();
+    reportedHealth = local.withLinkedNodeIds(steadyNodeIds);
     publishView(
         new HealthView(localNodeId, local, healthByNodeId, missingNodeIds, replicaProblems));
   }

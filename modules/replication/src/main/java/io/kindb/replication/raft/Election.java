@@ -31,7 +31,6 @@ final class Election {
   private static final int MAX_BACKOFF_FACTOR = 6;
 
   private final RaftState state;
-  private final RestoreGuard restoreGuard;
   private final Set<Integer> preVoteNodeIds = new TreeSet<>();
   private final Set<Integer> voteNodeIds = new TreeSet<>();
   private Phase phase = Phase.WAITING;
@@ -44,9 +43,8 @@ final class Election {
   /** The term of this replica's last vote, or zero once that vote is durable. */
   private long unsyncedVoteTerm;
 
-  Election(RaftState state, RestoreGuard restoreGuard) {
+  Election(RaftState state) {
     this.state = state;
-    this.restoreGuard = restoreGuard;
   }
 
   boolean isCampaigning() {
@@ -189,14 +187,12 @@ final class Election {
     return state.isCampaignEnabled
         && !state.isSuspect
         && !state.isDiverged
-        && restoreGuard.isSatisfiedBy(state.log.getLastEntryId())
         && (getVoters().contains(state.localNodeId)
             || state.log.getCommittedConfiguration().isVoter(state.localNodeId));
   }
 
   private boolean isUpToDate(EntryId candidateLastId) {
-    return candidateLastId.compareTo(state.log.getLastEntryId()) >= 0
-        && restoreGuard.isSatisfiedBy(candidateLastId);
+    return candidateLastId.compareTo(state.log.getLastEntryId()) >= 0;
   }
 
   /** Differs between groups, so that a failed node's leaderships spread over the survivors. */

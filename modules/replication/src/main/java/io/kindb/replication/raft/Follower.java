@@ -7,7 +7,6 @@ import io.kindb.replication.raft.RaftMessage.AppendDeclined;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
 import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
-import io.kindb.runtime.ClusterFeature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -162,9 +161,7 @@ final class Follower {
   }
 
   private void declineAppend() {
-    if (ClusterFeature.DISK_RESERVATIONS.isActiveIn(state.context.getClusterVersion())) {
-      state.context.send(leaderNodeId, new AppendDeclined(state.getTerm()));
-    }
+    state.context.send(leaderNodeId, new AppendDeclined(state.getTerm()));
   }
 
   /** The hint skips all entries whose term is too high to be in the leader's log. */

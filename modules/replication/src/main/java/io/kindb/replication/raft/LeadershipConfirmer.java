@@ -66,25 +66,6 @@ public final class LeadershipConfirmer {
     checkedRound = sentRound;
   }
 
-  /**
-   * Returns whether a round has been confirmed that began after {@code peer} restarted from a copy,
-   * and starts one if not. Such a peer answers no round, so the majority excludes it.
-   */
-  boolean confirmForRestoredPeer(MemberProgress peer) {
-    if (peer.restoreRound != 0 && confirmedRound >= peer.restoreRound) {
-      return true;
-    }
-    long round = requestRound();
-    peer.restoreRound = peer.restoreRound == 0 ? round : peer.restoreRound;
-    flush();
-    for (MemberProgress other : members.getPeers()) {
-      if (other.requestedRound < round) {
-        sendRequest(other);
-      }
-    }
-    return false;
-  }
-
   void flush() {
     if (!isRoundRequested) {
       return;

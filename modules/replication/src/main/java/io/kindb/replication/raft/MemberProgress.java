@@ -46,9 +46,6 @@ final class MemberProgress {
   /** Whether other members are expected to commit new entries, so that appends are deferrable. */
   boolean isStandby;
 
-  /** The first confirmation round since the member asked for a log report, or zero. */
-  long restoreRound;
-
   private final RaftState state;
   private final RaftLog log;
   private Mode mode = Mode.PIPELINING;
@@ -231,7 +228,6 @@ final class MemberProgress {
   void forgetLog() {
     matchIndex = 0;
     acknowledgedIndex = 0;
-    restoreRound = 0;
     resetToProbing();
   }
 

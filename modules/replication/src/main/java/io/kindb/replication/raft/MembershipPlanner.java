@@ -70,7 +70,7 @@ final class MembershipPlanner {
 
   /**
    * Returns whether {@code nodeId} is the leader, or has accepted an append since its link came up.
-   * A suspect or suspended replica is reachable, but needs a quorum without it.
+   * A suspect replica is reachable, but needs a quorum without it.
    */
   private boolean hasAcceptedAppend(int nodeId) {
     return nodeId == state.localNodeId

@@ -12,8 +12,6 @@ import io.kindb.replication.raft.RaftMessage.ConfirmRequest;
 import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
 import io.kindb.replication.raft.RaftMessage.Diverged;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
-import io.kindb.replication.raft.RaftMessage.LogQuery;
-import io.kindb.replication.raft.RaftMessage.LogReport;
 import io.kindb.replication.raft.RaftMessage.MembershipQuery;
 import io.kindb.replication.raft.RaftMessage.RecoveryGranted;
 import io.kindb.replication.raft.RaftMessage.RecoveryRequest;
@@ -23,7 +21,6 @@ import io.kindb.replication.raft.RaftMessage.StaleTerm;
 import io.kindb.replication.raft.RaftMessage.TimeoutNow;
 import io.kindb.replication.raft.RaftMessage.VoteGranted;
 import io.kindb.replication.raft.RaftMessage.VoteRequest;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Network;
 import java.util.Collection;
 import java.util.List;
@@ -41,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class RaftGroup {
   private final RaftState state;
   private final RaftLog log;
-  private final RestoreGuard restoreGuard;
   private final DivergenceGuard divergenceGuard;
   private final Election election;
   private final RecoveryElection recovery;
@@ -57,9 +53,9 @@ public final class RaftGroup {
   public RaftGroup(int groupId, int localNodeId, RaftContext context, InitialState initial) {
     log = initial.log();
     state = new RaftState(groupId, localNodeId, context, initial);
-    restoreGuard = new RestoreGuard(state, initial.trust());
+    state.isSuspect = initial.trust() != StoreTrust.PROVEN;
     divergenceGuard = new DivergenceGuard(state);
-    election = new Election(state, restoreGuard);
+    election = new Election(state);
     recovery = new RecoveryElection(state, initial.trust() == StoreTrust.RESTORED);
   }
 
@@ -154,7 +150,7 @@ public final class RaftGroup {
 
   /** Returns whether the log may lack entries that were lost when the store was restored. */
   public boolean isRestoreIncomplete() {
-    return state.isSuspect || !restoreGuard.isSatisfiedBy(log.getLastEntryId());
+    return state.isSuspect;
   }
 
   /** Returns a committed entry as of which this replica is proven not to be a member, if any. */
@@ -180,7 +176,6 @@ public final class RaftGroup {
   }
 
   public void tick() {
-    restoreGuard.applyRestartRule();
     if (leader != null) {
       leader.tick();
       if (!leader.isServing() || log.hasUncommittedConfiguration()) {
@@ -188,8 +183,6 @@ public final class RaftGroup {
       }
     } else if (follower != null) {
       follower.tick();
-    } else if (state.isSuspended) {
-      restoreGuard.tick();
     } else {
       election.tick();
       if (!election.isVoteUnsynced()) {
@@ -225,12 +218,11 @@ public final class RaftGroup {
       abandonLeader();
       return;
     }
-    restoreGuard.applyRestartRule();
     if (message.term() > state.getTerm()) {
       state.saveVote(message.term(), Network.NO_NODE);
       abandonLeader();
     }
-    if (message.term() == state.getTerm() && !state.isSuspended) {
+    if (message.term() == state.getTerm()) {
       handleCurrentMessage(sourceNodeId, message);
     } else {
       handleInAnyTerm(sourceNodeId, message);
@@ -246,9 +238,7 @@ public final class RaftGroup {
 
   /** Returns the terms up to {@code index} that an image or a snapshot carries. */
   public List<EntryId> listTermStarts(long index) {
-    return ClusterFeature.TERM_HISTORY.isActiveIn(state.context.getClusterVersion())
-        ? log.listTermStarts(index)
-        : List.of();
+    return log.listTermStarts(index);
   }
 
   /** Ends the replica's part in the group. No event may follow. */
@@ -290,8 +280,6 @@ public final class RaftGroup {
       }
       case MembershipQuery _,
           RemovalNotice _,
-          LogQuery _,
-          LogReport _,
           StaleTerm _,
           Diverged _,
           RecoveryRequest _,
@@ -324,8 +312,6 @@ public final class RaftGroup {
     switch (message) {
       case MembershipQuery _ -> informPeer(source);
       case RemovalNotice notice -> handleRemovalNotice(notice.committedId());
-      case LogQuery _ -> reportLog(source);
-      case LogReport report -> restoreGuard.handleReport(source, report);
       case RecoveryRequest request -> {
         if (confirmNoLeader(source)) {
           recovery.handleRequest(source, request);
@@ -342,8 +328,6 @@ public final class RaftGroup {
         if (message.term() < state.getTerm()) {
           state.context.send(source, new StaleTerm(state.getTerm()));
           informPeer(source);
-        } else if (message instanceof Append) {
-          restoreGuard.sendQuery(source);
         }
       }
       case AppendAccepted _,
@@ -358,13 +342,6 @@ public final class RaftGroup {
           Diverged _,
           ReplicaAbsent _ -> {}
     }
-  }
-
-  private void reportLog(int nodeId) {
-    MemberProgress peer = findPeer(nodeId);
-    boolean isConfirmed =
-        leader != null && peer != null && leader.getConfirmer().confirmForRestoredPeer(peer);
-    state.context.send(nodeId, new LogReport(state.getTerm(), log.getLastEntryId(), isConfirmed));
   }
 
   private void handleVoteRequest(int source, VoteRequest request) {

@@ -146,13 +146,4 @@ public sealed interface RaftMessage extends Deferrable {
   /** {@code epoch} is the highest that the sender knows. A refusal is not sent. */
   record RecoveryGranted(long term, RecoveryRound round, long epoch, long bootId, boolean isSuspect)
       implements RaftMessage {}
-
-  /** Sent by a replica whose store was restored from a copy. */
-  record LogQuery(long term) implements RaftMessage {}
-
-  /**
-   * {@code isConfirmedLeader}: a majority has confirmed the sender since the recipient's restart.
-   */
-  record LogReport(long term, EntryId lastEntryId, boolean isConfirmedLeader)
-      implements RaftMessage {}
 }

@@ -10,8 +10,6 @@ import io.kindb.replication.raft.RaftMessage.ConfirmRequest;
 import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
 import io.kindb.replication.raft.RaftMessage.Diverged;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
-import io.kindb.replication.raft.RaftMessage.LogQuery;
-import io.kindb.replication.raft.RaftMessage.LogReport;
 import io.kindb.replication.raft.RaftMessage.MembershipQuery;
 import io.kindb.replication.raft.RaftMessage.RecoveryGranted;
 import io.kindb.replication.raft.RaftMessage.RecoveryRequest;
@@ -44,8 +42,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
   private static final int REMOVAL_NOTICE = 11;
   private static final int STALE_TERM = 12;
   private static final int REPLICA_ABSENT = 13;
-  private static final int LOG_QUERY = 14;
-  private static final int LOG_REPORT = 15;
+  // Releases up to 0.5.0 reserve 14 and 15.
   private static final int MEMBERSHIP_QUERY = 16;
   private static final int DIVERGED = 17;
   private static final int APPEND_WITH_EPOCH = 18;
@@ -91,11 +88,6 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case AppendDeclined(long term) -> writeHeader(writer, APPEND_DECLINED, term);
       case StaleTerm(long term) -> writeHeader(writer, STALE_TERM, term);
       case ReplicaAbsent(long term) -> writeHeader(writer, REPLICA_ABSENT, term);
-      case LogQuery(long term) -> writeHeader(writer, LOG_QUERY, term);
-      case LogReport(long term, EntryId lastEntryId, boolean isConfirmedLeader) -> {
-        lastEntryId.write(writeHeader(writer, LOG_REPORT, term));
-        writer.writeBoolean(isConfirmedLeader);
-      }
       case AppendStored stored -> {
         writeHeader(writer, APPEND_STORED, stored.term()).writeVarLong(stored.matchIndex());
         writer.writeLong(stored.bootId());
@@ -138,8 +130,6 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case APPEND_DECLINED -> new AppendDeclined(term);
       case STALE_TERM -> new StaleTerm(term);
       case REPLICA_ABSENT -> new ReplicaAbsent(term);
-      case LOG_QUERY -> new LogQuery(term);
-      case LOG_REPORT -> new LogReport(term, EntryId.read(reader), reader.readBoolean());
       case RECOVERY_REQUEST ->
           new RecoveryRequest(
               term, ROUND_CODEC.read(reader), reader.readVarLong(), EntryId.read(reader));

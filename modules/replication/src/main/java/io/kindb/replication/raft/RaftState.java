@@ -3,7 +3,6 @@ package io.kindb.replication.raft;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.replication.Configuration;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Network;
 import java.util.Collection;
 
@@ -19,9 +18,6 @@ final class RaftState {
    * acknowledge them, confirm reads or take part in an {@link Election}, until a {@link Rejoin}.
    */
   boolean isSuspect;
-
-  /** Whether the {@link RestoreGuard} keeps the replica out of the protocol. */
-  boolean isSuspended;
 
   /** Whether the {@link DivergenceGuard} has taken the replica out of the protocol. */
   boolean isDiverged;
@@ -40,10 +36,6 @@ final class RaftState {
     term = initial.term();
     votedForNodeId = initial.votedForNodeId();
     reservedEpoch = initial.reservedEpoch();
-  }
-
-  boolean isRestartRuleActive() {
-    return ClusterFeature.RESTART_RULE.isActiveIn(context.getClusterVersion());
   }
 
   long getTerm() {
@@ -95,7 +87,7 @@ final class RaftState {
   void advanceCommitIndex(long index) {
     long configurationIndex = log.getCommittedConfiguration().index();
     log.advanceCommitIndex(index);
-    if (log.getCommittedConfiguration().index() != configurationIndex && isRestartRuleActive()) {
+    if (log.getCommittedConfiguration().index() != configurationIndex) {
       saveRecoveryState();
     }
   }

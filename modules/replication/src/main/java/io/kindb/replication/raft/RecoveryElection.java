@@ -85,7 +85,7 @@ final class RecoveryElection {
 
   /** A replica that is not suspect leaves time for an ordinary election. */
   void tick() {
-    if (!state.isRestartRuleActive() || !state.isCampaignEnabled || !isQuorumReachable()) {
+    if (!state.isCampaignEnabled || !isQuorumReachable()) {
       return;
     }
     if (remainingTicks == 0) {

@@ -5,7 +5,6 @@ import io.kindb.replication.raft.CatchUp;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.OperationalFailure;
@@ -77,8 +76,7 @@ public final class SnapshotSender {
 
   /** Blocks. */
   private boolean allowsFiles() {
-    return runtime.getClusterVersion().isActive(ClusterFeature.SNAPSHOT_FILES)
-        && runtime.getDisk().getFreeBytes() >= MIN_FREE_BYTES_FOR_FILES;
+    return runtime.getDisk().getFreeBytes() >= MIN_FREE_BYTES_FOR_FILES;
   }
 
   private void startTransfers() {
@@ -134,9 +132,7 @@ public final class SnapshotSender {
 
     private Promise<Long> estimateBytes() {
       int groupId = source.getGroupId();
-      return runtime.getClusterVersion().isActive(ClusterFeature.DISK_RESERVATIONS)
-          ? loop.executeBlocking(() -> storage.estimateGroupBytes(groupId))
-          : Promise.of(0L);
+      return loop.executeBlocking(() -> storage.estimateGroupBytes(groupId));
     }
 
     private Promise<Boolean> sendOffer(long estimatedBytes) {

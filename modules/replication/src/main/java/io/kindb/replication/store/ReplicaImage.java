@@ -35,10 +35,6 @@ public record ReplicaImage(
     @Since(5) List<EntryId> termStarts) {
   private static final SealedCodec<ReplicaImage> FORMAT = new SealedCodec<>(ReplicaImage.class, 5);
 
-  /** Release 0.3.0 reads only this format, and a node may return to it during an upgrade. */
-  private static final SealedCodec<ReplicaImage> FIRST_FORMAT =
-      new SealedCodec<>(ReplicaImage.class, 1);
-
   /**
    * Transitions: ACTIVE to ERASING to REMOVED; none, ACTIVE or REMOVED to INSTALLING to ACTIVE.
    * ERASING and INSTALLING are durable before storage is touched, and recovery repeats their work.
@@ -77,7 +73,7 @@ public record ReplicaImage(
   }
 
   byte[] encode() {
-    return (recoveryState == null && termStarts.isEmpty() ? FIRST_FORMAT : FORMAT).encode(this);
+    return FORMAT.encode(this);
   }
 
   public ReplicaImage withPhase(Phase newPhase) {

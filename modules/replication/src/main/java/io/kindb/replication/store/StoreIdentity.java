@@ -52,10 +52,6 @@ public final class StoreIdentity {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreIdentity.class);
   private static final SealedCodec<History> HISTORY_FORMAT = new SealedCodec<>(History.class, 5);
 
-  /** Release 0.3.0 reads only this format, and a node may return to it during an upgrade. */
-  private static final SealedCodec<History> SECOND_HISTORY_FORMAT =
-      new SealedCodec<>(History.class, 2);
-
   private static final SealedCodec<Salt> SALT_FORMAT = new SealedCodec<>(Salt.class, 1);
   private static final String HISTORY_FILE = "replication/boots";
   private static final String SALT_FILE = "replication/identity";
@@ -314,9 +310,9 @@ public final class StoreIdentity {
   }
 
   private synchronized void writeHistory(long fingerprint) {
-    SealedCodec<History> format = suspectBootId == 0 ? SECOND_HISTORY_FORMAT : HISTORY_FORMAT;
     disk.replaceFile(
-        HISTORY_FILE, format.encode(new History(fingerprint, boots, stampNumber, suspectBootId)));
+        HISTORY_FILE,
+        HISTORY_FORMAT.encode(new History(fingerprint, boots, stampNumber, suspectBootId)));
   }
 
   private static String getStampName(long stampNumber) {

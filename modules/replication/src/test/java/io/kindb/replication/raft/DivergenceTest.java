@@ -74,8 +74,8 @@ final class DivergenceTest {
 
   @Test
   void twoStartsFromOneStoreLeadDifferentTerms() {
-    var copy = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 1);
-    var original = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 2);
+    var copy = new ScriptedReplica(List.of(1, 2, 3), 2, 1);
+    var original = new ScriptedReplica(List.of(1, 2, 3), 2, 2);
 
     assertThat(copy.campaign(2)).isNotNull();
     assertThat(original.campaign(3)).isNotNull();
@@ -85,8 +85,8 @@ final class DivergenceTest {
 
   @Test
   void twoFailoversFromOneTermLeadDifferentTerms() {
-    var first = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 1);
-    var second = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 2);
+    var first = new ScriptedReplica(List.of(1, 2, 3), 2, 1);
+    var second = new ScriptedReplica(List.of(1, 2, 3), 2, 2);
 
     for (ScriptedReplica candidate : List.of(first, second)) {
       candidate.receiveEntries(2, 2, 2, createCommand(2));

@@ -184,37 +184,6 @@ final class RaftGroupTest {
   }
 
   @Test
-  void restoredReplicaVotesOnlyForALogThatCoversAllReports() {
-    var replica = new ScriptedReplica(/* isRestored= */ true, List.of(1, 2, 3));
-    var shortLog = new EntryId(1, 1);
-    var longLog = new EntryId(1, 2);
-    replica.group.handleMessage(2, new RaftMessage.LogReport(1, longLog, false));
-    replica.group.handleMessage(2, new RaftMessage.VoteRequest(2, false, longLog));
-    replica.group.handleMessage(3, new RaftMessage.LogReport(2, shortLog, false));
-    replica.group.handleMessage(2, new RaftMessage.VoteRequest(2, false, longLog));
-    replica.syncDisk();
-    assertThat(replica.takeMessages(2)).as("it may have voted in term 2 already").isEmpty();
-    assertThat(replica.campaign(3)).isNull();
-
-    replica.group.handleMessage(3, new RaftMessage.VoteRequest(3, false, shortLog));
-    replica.group.handleMessage(2, new RaftMessage.VoteRequest(3, false, longLog));
-    assertThat(replica.group.getVotedForNodeId()).isEqualTo(2);
-  }
-
-  @Test
-  void restoredReplicaOfFiveVotersWaitsForTheOnlyIntactHolder() {
-    var replica = new ScriptedReplica(/* isRestored= */ true, List.of(1, 2, 3, 4, 5));
-    var shortLog = new EntryId(1, 1);
-    for (int nodeId : List.of(2, 3, 4)) {
-      replica.group.handleMessage(nodeId, new RaftMessage.LogReport(1, shortLog, false));
-    }
-    assertThat(replica.campaign(2, 3, 4)).isNull();
-
-    replica.group.handleMessage(5, new RaftMessage.LogReport(1, shortLog, false));
-    assertThat(replica.campaign(2, 3, 4)).isNotNull();
-  }
-
-  @Test
   void suspectThatAnswersDuringATransferIsNoTargetOfTheNext() {
     var replica = new ScriptedReplica(1, 2, 3);
     Leader leader = replica.campaign(2);

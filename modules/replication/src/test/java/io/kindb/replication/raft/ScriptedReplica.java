@@ -29,21 +29,16 @@ final class ScriptedReplica implements RaftContext {
 
   /** Starts on node 1 in term 1, after the committed entry 1 that names {@code voters}. */
   ScriptedReplica(Integer... voters) {
-    this(/* isRestored= */ false, List.of(voters));
+    this(List.of(voters), 1, 1);
   }
 
-  ScriptedReplica(boolean isRestored, List<Integer> voters) {
-    this(isRestored, voters, 1, 1);
-  }
-
-  ScriptedReplica(boolean isRestored, List<Integer> voters, long term, long seed) {
+  ScriptedReplica(List<Integer> voters, long term, long seed) {
     // RestoreGuard acts only before the restart rule is active.
     this(
         NODE_ID,
         seed,
-        isRestored ? ClusterVersion.OLDEST : ClusterVersion.LATEST,
-        new RaftGroup.InitialState(
-            createLog(voters), term, 0, 0, isRestored ? StoreTrust.RESTORED : StoreTrust.PROVEN));
+        ClusterVersion.LATEST,
+        new RaftGroup.InitialState(createLog(voters), term, 0, 0, StoreTrust.PROVEN));
   }
 
   ScriptedReplica(int nodeId, long bootId, int clusterVersion, RaftGroup.InitialState initial) {

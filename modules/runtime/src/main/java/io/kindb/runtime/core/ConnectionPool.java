@@ -1,6 +1,5 @@
 package io.kindb.runtime.core;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
@@ -121,13 +120,10 @@ final class ConnectionPool {
 
   private void retireIdleConnections() {
     isIdleCheckScheduled = false;
-    if (messenger.getContext().getClusterVersion().isActive(ClusterFeature.CONNECTION_RETIREMENT)) {
-      for (Connection connection : List.copyOf(memberConnections)) {
-        if (!connection.pollUse()) {
-          retireConnection(connection);
-          messenger.writeEnvelope(
-              connection, OutgoingEnvelope.createMessage(RETIREMENT, 0, 0, true));
-        }
+    for (Connection connection : List.copyOf(memberConnections)) {
+      if (!connection.pollUse()) {
+        retireConnection(connection);
+        messenger.writeEnvelope(connection, OutgoingEnvelope.createMessage(RETIREMENT, 0, 0, true));
       }
     }
     scheduleIdleCheck();

@@ -9,8 +9,9 @@ import io.kindb.runtime.core.Hello;
  * ClusterVersion#OLDEST}. They would take its messages as proof that they were removed, and abandon
  * their stores.
  *
- * <p>Such a node names its cluster by the complement of its id. Earlier releases refuse that, and
- * the node refuses members that do not send it.
+ * <p>Such a node names its cluster by a masked id. Earlier releases refuse that, and the node
+ * refuses members that do not send it. The mask changes with {@code OLDEST}, since releases from
+ * 0.4.0 on accept their own.
  */
 record FullStopUpgrade(ClusterVersion version) {
   static final String REFUSAL =
@@ -22,9 +23,9 @@ record FullStopUpgrade(ClusterVersion version) {
         && hello.destinationNodeId() != Network.NO_NODE;
   }
 
-  static Hello complementClusterId(Hello hello) {
+  static Hello maskClusterId(Hello hello) {
     return new Hello(
-        ~hello.clusterId(),
+        hello.clusterId() ^ ClusterVersion.OLDEST,
         hello.sourceNodeId(),
         hello.sourceLoopIndex(),
         hello.sourceAddress(),

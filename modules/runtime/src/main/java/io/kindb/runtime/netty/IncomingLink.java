@@ -71,8 +71,8 @@ final class IncomingLink extends TcpLink {
         && runtime.getNetwork().isDestination(hello)) {
       throw new Handshake.RefusedException(FullStopUpgrade.REFUSAL);
     }
-    Hello complemented = FullStopUpgrade.complementClusterId(hello);
-    return runtime.getNetwork().isDestination(complemented) ? complemented : hello;
+    Hello unmasked = FullStopUpgrade.maskClusterId(hello);
+    return runtime.getNetwork().isDestination(unmasked) ? unmasked : hello;
   }
 
   private void moveToLoop(Hello hello) {

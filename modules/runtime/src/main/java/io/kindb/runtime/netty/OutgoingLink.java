@@ -19,7 +19,7 @@ final class OutgoingLink extends TcpLink {
   OutgoingLink(TcpTransport transport, Hello hello, Connection connection) {
     super(transport);
     needsFullStop = transport.getFullStopUpgrade().appliesTo(hello);
-    this.hello = needsFullStop ? FullStopUpgrade.complementClusterId(hello) : hello;
+    this.hello = needsFullStop ? FullStopUpgrade.maskClusterId(hello) : hello;
     this.connection = connection;
   }
 

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterSecrets consulted for each connection. This node proves the first secret, and
  *     accepts any
  * @param tlsContext if present, every connection that this node accepts uses TLS
- * @param requiresTls whether nodes without TLS are refused, once {@link
- *     io.kindb.runtime.ClusterFeature#REQUIRED_PEER_TLS} is active
+ * @param requiresTls whether nodes without TLS are refused
  */
 public record PeerSecurity(
     Supplier<List<String>> clusterSecrets, @Nullable SslContext tlsContext, boolean requiresTls) {

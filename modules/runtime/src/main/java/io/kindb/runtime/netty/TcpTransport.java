@@ -1,6 +1,5 @@
 package io.kindb.runtime.netty;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.NodeAddress;
@@ -111,8 +110,7 @@ final class TcpTransport implements Transport {
   }
 
   boolean isTlsRequired() {
-    return getSecurity().requiresTls()
-        && runtime.getClusterVersion().isActive(ClusterFeature.REQUIRED_PEER_TLS);
+    return getSecurity().requiresTls();
   }
 
   /** Returns whether this process accepts peers without TLS. A {@link PeerClient} has port 0. */

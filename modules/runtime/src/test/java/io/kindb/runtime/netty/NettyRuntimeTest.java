@@ -13,6 +13,7 @@ import io.kindb.runtime.Topic;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.codec.RecordCodec;
+import io.kindb.runtime.core.Hello;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -103,6 +104,14 @@ class NettyRuntimeTest {
         .observeCommittedVersion(ClusterVersion.OLDEST - 1);
 
     assertThatThrownBy(call(0, ECHO, 2, 0, new byte[0])::join).hasMessageContaining("refused");
+  }
+
+  /** Releases 0.4.0 and 0.5.0 accept the true id and its complement. */
+  @Test
+  void maskedClusterIdIsUnknownToEarlierReleases() {
+    var hello = new Hello(42, 1, 0, caller.getNetwork().getLocalAddress(), 2);
+
+    assertThat(FullStopUpgrade.maskClusterId(hello).clusterId()).isNotIn(42L, ~42L);
   }
 
   @Test

@@ -48,25 +48,15 @@ class PeerTlsModeTest {
   @CsvSource({"ON, ON, true", "ON, MIXED, true", "MIXED, OFF, true", "ON, OFF, false"})
   void connectsOnlyCompatibleModes(
       NodeTls.Mode firstMode, NodeTls.Mode secondMode, boolean isCompatible) {
-    NettyRuntime first = startNode(firstMode, 5);
-    NettyRuntime second = startNode(secondMode, 5);
+    NettyRuntime first = startNode(firstMode);
+    NettyRuntime second = startNode(secondMode);
     assertThat(tryCall(first, second)).isEqualTo(isCompatible);
     assertThat(tryCall(second, first)).isEqualTo(isCompatible);
   }
 
   @Test
-  void usesPlaintextOnlyUntilVersion5IsActive() {
-    NettyRuntime upgraded = startNode(NodeTls.Mode.ON, 4);
-    NettyRuntime plaintext = startNode(NodeTls.Mode.OFF, 4);
-    assertThat(tryCall(upgraded, plaintext)).isTrue();
-    assertThat(tryCall(plaintext, upgraded)).isTrue();
-    upgraded.getClusterVersion().observeVersion(5, "the test");
-    assertThat(tryCall(upgraded, plaintext)).isFalse();
-  }
-
-  @Test
   void acceptsACommandWithoutACertificate() {
-    NodeAddress address = startNode(NodeTls.Mode.ON, 5).getNetwork().getLocalAddress();
+    NodeAddress address = startNode(NodeTls.Mode.ON).getNetwork().getLocalAddress();
     try (var client = new PeerClient("secret")) {
       assertThat(client.call(ECHO, address, "text", CALL_TIMEOUT_MILLIS)).isEqualTo("text");
     }
@@ -81,7 +71,7 @@ class PeerTlsModeTest {
         .join();
   }
 
-  private NettyRuntime startNode(NodeTls.Mode mode, int clusterVersion) {
+  private NettyRuntime startNode(NodeTls.Mode mode) {
     var address = new NodeAddress("127.0.0.1", basePort + nodes.size());
     var tls = new NodeTls(mode, null);
     var security =
@@ -92,7 +82,6 @@ class PeerTlsModeTest {
     var node =
         new NettyRuntime(new RuntimeOptions(address, 1, security, 1 << 20, fatalErrors::add), null);
     nodes.add(node);
-    node.getClusterVersion().observeVersion(clusterVersion, "the test");
     node.getEventLoop(0).getMessenger().serve(ECHO, (_, request) -> Promise.of(request));
     node.start();
     node.listen(InetAddress.ofLiteral(address.host()));

@@ -3,7 +3,6 @@ package io.kindb.simulator.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.codec.RecordCodec;
@@ -23,7 +22,7 @@ class SharedConnectionTest {
 
   @Test
   void eachLoopHasItsOwnConnectionWithoutCongestion() {
-    startNodes(ClusterVersion.LATEST);
+    startNodes();
     simulation.await(callFromAllLoops(1, 0));
     simulation.await(callFromAllLoops(2, 0));
 
@@ -52,7 +51,7 @@ class SharedConnectionTest {
 
   @Test
   void idleConnectionClosesWithoutAFailureAndALateResponseOpensAnother() {
-    startNodes(ClusterVersion.LATEST);
+    startNodes();
     Promise<List<Long>> responses = callFromAllLoops(1, 200_000);
     simulation.runFor(135_000);
     assertThat(countOpenLinks()).containsExactly(0, 0);
@@ -65,7 +64,7 @@ class SharedConnectionTest {
   @Test
   void callThatCrossesTheRetirementIsAnswered() {
     simulation.getNetwork().setConditions(new NetworkConditions(100_000, 100_000, 0, 0, 0, 0));
-    startNodes(ClusterVersion.LATEST);
+    startNodes();
     callFromAllLoops(1, 0).onValue(_ -> {});
     simulation.runFor(120_050);
 
@@ -76,34 +75,24 @@ class SharedConnectionTest {
     assertThat(disconnectedNodeIds).isEmpty();
   }
 
-  @Test
-  void idleConnectionStaysOpenWhileAPeerMayRunAnEarlierRelease() {
-    startNodes(4);
-    simulation.await(callFromAllLoops(1, 0));
-    simulation.runFor(200_000);
-
-    assertThat(countOpenLinks()).containsExactly(LOOP_COUNT, LOOP_COUNT);
-  }
-
   /** Calls from all loops until the connections that are not shared have been closed. */
   private void startCongestedNodes() {
     simulation.setPacingForced(true);
     simulation.getNetwork().setConditions(new NetworkConditions(500, 5_000, 0, 0, 0, 0));
-    startNodes(ClusterVersion.LATEST);
+    startNodes();
     for (int count = 0; count < 1_000; count++) {
       simulation.await(callFromAllLoops(1 + count % 2, 0));
       simulation.runFor(200);
     }
   }
 
-  private void startNodes(int clusterVersion) {
+  private void startNodes() {
     List<SimulatedNode> nodes =
         List.of(simulation.addNode(LOOP_COUNT), simulation.addNode(LOOP_COUNT));
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       SimulatedProcess process = nodes.get(nodeId - 1).start();
       process.getNetwork().setIdentity(42, nodeId);
       process.getNetwork().setPeerAddress(3 - nodeId, nodes.get(2 - nodeId).getAddress());
-      process.getClusterVersion().observeVersion(clusterVersion, "the test");
       process
           .getEventLoops()
           .forEach(

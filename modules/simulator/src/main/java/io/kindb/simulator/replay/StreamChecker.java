@@ -13,7 +13,6 @@ import io.kindb.control.stream.Lsns;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -61,12 +60,9 @@ public final class StreamChecker {
 
   private EventLoop.@Nullable Timer secondSlotTimer;
 
-  /** {@code clusterVersion} is the one in which {@code cluster} has started. */
-  public StreamChecker(SimulatedCluster cluster, int clusterVersion) {
+  public StreamChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
-    references =
-        new StreamReferenceChecker(
-            this::listRows, !ClusterFeature.ROW_EVENTS.isActiveIn(clusterVersion));
+    references = new StreamReferenceChecker(this::listRows);
     firstConsumer =
         new SlotConsumer(cluster, "first", /* delaysDeletes= */ true, this::applyTransaction);
     secondConsumer =
@@ -134,11 +130,6 @@ public final class StreamChecker {
 
   public boolean hasLostSlot() {
     return firstConsumer.isLost() || secondConsumer.isLost();
-  }
-
-  /** Returns how many deletes an insert or update has released while a row referenced them. */
-  public int countEarlyDeletes() {
-    return references.getEarlyDeleteCount();
   }
 
   public long countDelayedDeletes() {

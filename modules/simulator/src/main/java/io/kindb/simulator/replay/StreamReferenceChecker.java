@@ -12,7 +12,6 @@ import io.kindb.transaction.constraint.Edges;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 
@@ -21,20 +20,10 @@ import java.util.function.BiFunction;
  */
 final class StreamReferenceChecker {
   private final BiFunction<TableSchema, Long, List<Row>> rowLister;
-  private final boolean allowsEarlyDeletes;
-
-  /** The parent keys that were deleted early, which is allowed until an upgrade is finished. */
-  private final Set<byte[]> earlyKeys = new TreeSet<>(Bytes.ORDER);
 
   /** {@code rowLister} yields the consumer's rows of a table at a timestamp. */
-  StreamReferenceChecker(
-      BiFunction<TableSchema, Long, List<Row>> rowLister, boolean allowsEarlyDeletes) {
+  StreamReferenceChecker(BiFunction<TableSchema, Long, List<Row>> rowLister) {
     this.rowLister = rowLister;
-    this.allowsEarlyDeletes = allowsEarlyDeletes;
-  }
-
-  int getEarlyDeleteCount() {
-    return earlyKeys.size();
   }
 
   void checkCommit(DecodedTransaction transaction) {
@@ -61,30 +50,13 @@ final class StreamReferenceChecker {
         .forEach(row -> parentKeys.addAll(Edges.listReferencedKeys(edge.getParent(), row)));
     for (Row child : rowLister.apply(edge.getChild(), timestamp)) {
       byte[] key = Edges.computeParentKey(edge, child);
-      if (key != null && !parentKeys.contains(key) && !earlyKeys.contains(key)) {
-        checkInvariant(
-            allowsEarlyDeletes && isReleasedByWrite(edge, key, transaction),
-            "at lsn=%d the stream leaves %s of %s without its parent on %s",
-            transaction.source().commitLsn(),
-            Arrays.toString(child.values()),
-            edge.getChild().getTable().name(),
-            edge.getForeignKey().name());
-        earlyKeys.add(key);
-      }
+      checkInvariant(
+          key == null || parentKeys.contains(key),
+          "at lsn=%d the stream leaves %s of %s without its parent on %s",
+          transaction.source().commitLsn(),
+          Arrays.toString(child.values()),
+          edge.getChild().getTable().name(),
+          edge.getForeignKey().name());
     }
-  }
-
-  /** Only the write of a referenced table can need the key or the parent of a delayed row. */
-  private static boolean isReleasedByWrite(Edge edge, byte[] key, DecodedTransaction transaction) {
-    return transaction.changes().stream()
-            .anyMatch(
-                change -> change.newValue() != null && !change.table().getChildEdges().isEmpty())
-        && transaction.changes().stream()
-            .filter(
-                change ->
-                    change.newValue() == null && change.table().getId() == edge.getParent().getId())
-            .flatMap(
-                change -> Edges.listReferencedKeys(change.table(), change.decodeOldRow()).stream())
-            .anyMatch(released -> Arrays.equals(released, key));
   }
 }

@@ -8,7 +8,6 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -60,12 +59,11 @@ public final class ClusterRun {
   private final FaultInjector faults;
   private final List<Workload> workloads;
 
-  /** Null in a run that starts at version 4, which removes subtrees without a timestamp. */
-  private final @Nullable AppliedChangeChecker changeChecker;
+  private final AppliedChangeChecker changeChecker;
 
   /**
-   * Is present in a third of the seeds with a {@link #changeChecker}, and in all of {@link
-   * Scenario#BACKUP} and {@link Scenario#COMBINED}.
+   * Is present in a third of the seeds , and in all of {@link Scenario#BACKUP} and {@link
+   * Scenario#COMBINED}.
    */
   private final @Nullable StreamChecker streamChecker;
 
@@ -97,20 +95,12 @@ public final class ClusterRun {
             drawThresholds(new Choices(sizes)),
             clusterVersion);
     new RarePathCounter(cluster, partitionCount, replicaCount, statistics).start();
-    changeChecker =
-        ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL.isActiveIn(clusterVersion)
-            ? new AppliedChangeChecker(cluster)
-            : null;
+    changeChecker = new AppliedChangeChecker(cluster);
     boolean hasAllConsumers = scenario == Scenario.COMBINED || scenario == Scenario.BACKUP;
-    streamChecker =
-        changeChecker != null && (hasAllConsumers || seed % 3 == 1)
-            ? new StreamChecker(cluster, clusterVersion)
-            : null;
+    streamChecker = hasAllConsumers || seed % 3 == 1 ? new StreamChecker(cluster) : null;
     simulation = cluster.getSimulation();
     backup =
-        changeChecker != null && (hasAllConsumers || seed % 2 == 1)
-            ? new BackupRun(cluster, changeChecker, statistics)
-            : null;
+        hasAllConsumers || seed % 2 == 1 ? new BackupRun(cluster, changeChecker, statistics) : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
     fullDiskCapacityBytes =
         streamChecker != null && (hasAllConsumers || seed % 5 != 0) ? NEARLY_FULL_DISK_BYTES : 0;
@@ -192,12 +182,11 @@ public final class ClusterRun {
 
   /** A third of the seeds reads the row changes of every other partition. */
   private List<ChangeLogConsumer> drawConsumers() {
-    AppliedChangeChecker checker = changeChecker;
-    if (checker == null || scenario == Scenario.BACKUP || simulation.getSeed() % 3 != 0) {
+    if (scenario == Scenario.BACKUP || simulation.getSeed() % 3 != 0) {
       return List.of();
     }
     return IntStream.rangeClosed(1, cluster.getLatestSchema().getPartitionCount() / 2)
-        .mapToObj(number -> new ChangeLogConsumer(cluster, checker, 2 * number))
+        .mapToObj(number -> new ChangeLogConsumer(cluster, changeChecker, 2 * number))
         .toList();
   }
 
@@ -234,12 +223,10 @@ public final class ClusterRun {
     SimulatedConnection connection = connectToStableNode();
     workloads.forEach(workload -> workload.checkFinalState(connection));
     waitUntilReplicasAreComparable(connection);
-    if (changeChecker != null) {
-      changeChecker.checkTables();
-      statistics.addCount("change read from the log", changeChecker.countReadChanges());
-      if (streamChecker != null) {
-        checkStream(streamChecker, connection, changeChecker);
-      }
+    changeChecker.checkTables();
+    statistics.addCount("change read from the log", changeChecker.countReadChanges());
+    if (streamChecker != null) {
+      checkStream(streamChecker, connection, changeChecker);
     }
     if (backup != null) {
       checkRestoredCluster(backup.restoreRandomCut());
@@ -283,13 +270,11 @@ public final class ClusterRun {
         "a slot was lost, although every disk has had space for its log");
     statistics.addCount("transaction read from a slot", transactionCount);
     statistics.addCount("delete that a slot has delayed", streamChecker.countDelayedDeletes());
-    statistics.addCount(
-        "delete that a slot has sent before a child's", streamChecker.countEarlyDeletes());
     statistics.countEvent(
         transactionCount > 0 ? "seeds rebuilt from a slot" : "seeds with a lost slot");
   }
 
-  /** The checker lacks a transaction's changes until it is resolved. */
+  /** The changeChecker lacks a transaction's changes until it is resolved. */
   private void checkRestore() {
     waitUntil(
         "every node is ready, and every transaction is resolved",
@@ -304,8 +289,7 @@ public final class ClusterRun {
     waitUntilCascadesAndMovesEnd();
     waitUntil(
         "every transaction is resolved", () -> hasNoOpenWork(cluster), CASCADE_DEADLINE_MILLIS);
-    checkStream(
-        requireNonNull(streamChecker), connectToStableNode(), requireNonNull(changeChecker));
+    checkStream(requireNonNull(streamChecker), connectToStableNode(), changeChecker);
   }
 
   /** It must finish the transactions, cascades and schema change of its cut. */
@@ -327,7 +311,7 @@ public final class ClusterRun {
     restored.checker().checkTables();
   }
 
-  /** The checker would read a replica that has just left its node, or has not arrived. */
+  /** The changeChecker would read a replica that has just left its node, or has not arrived. */
   private static boolean hasPendingMoves(SimulatedCluster cluster) {
     return !(cluster.getSimulation().await(cluster.callAdmin(new AdminRequest.GetStatus()))
             instanceof AdminResponse.Status status

@@ -2,7 +2,6 @@ package io.kindb.simulator.run;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
@@ -45,8 +44,7 @@ final class DiskFaultInjector {
   }
 
   void start() {
-    if (ClusterFeature.RESTART_RULE.isActiveIn(cluster.getMachine(0).getMaxClusterVersion())
-        && random.nextInt(3) < minorityCount) {
+    if (random.nextInt(3) < minorityCount) {
       hasFault = true;
 
       simulation.ignorePeerMarks();

@@ -3,7 +3,6 @@ package io.kindb.simulator.run;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -48,7 +47,7 @@ final class DocumentWorkload implements Workload {
           INSERT INTO archive.documents (state) VALUES ('l000')""",
           "DROP SCHEMA IF EXISTS archive CASCADE");
 
-  private static final List<String> VERSION_5_INDEXES =
+  private static final List<String> INDEX_DEFINITIONS =
       List.of(
           "CREATE INDEX IF NOT EXISTS documents_estimate ON documents (estimate, due) WITH (ordered = true)",
           "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WITH (ordered = true) WHERE author_id IS NULL",
@@ -63,15 +62,13 @@ final class DocumentWorkload implements Workload {
 
   private final Choices choices;
   private final RunStatistics statistics;
-  private final int clusterVersion;
   private final NavigableSet<String> acknowledgedLabels =
       new TreeSet<>(List.of("l000", LAST_LABEL));
 
   /** The label that is being added, or the last one that was. */
   private String newestLabel = LAST_LABEL;
 
-  DocumentWorkload(Choices choices, RunStatistics statistics, int clusterVersion) {
-    this.clusterVersion = clusterVersion;
+  DocumentWorkload(Choices choices, RunStatistics statistics) {
     this.choices = choices;
     this.statistics = statistics;
   }
@@ -91,10 +88,8 @@ final class DocumentWorkload implements Workload {
     connection.query(
         "CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE, previous int); INSERT INTO ranks SELECT i, i FROM generate_series(0, %d) i"
             .formatted(RANK_COUNT - 1));
-    if (ClusterFeature.TEXT_SEARCH.isActiveIn(clusterVersion)) {
-      connection.query(VERSION_5_INDEXES.getLast());
-      connection.query(choices.drawElement(VERSION_5_INDEXES));
-    }
+    connection.query(INDEX_DEFINITIONS.getLast());
+    connection.query(choices.drawElement(INDEX_DEFINITIONS));
   }
 
   @Override
@@ -263,24 +258,20 @@ UPDATE ranks SET rank = (SELECT previous FROM ranks WHERE id = %1$d) WHERE id = 
         .formatted(condition);
   }
 
-  /** The statement is refused during a rolling upgrade. */
-  private Promise<Unit> createVersion5Index(Client client) {
-    String sql = choices.drawElement(VERSION_5_INDEXES);
+  private Promise<Unit> createIndex(Client client) {
+    String sql = choices.drawElement(INDEX_DEFINITIONS);
     return client
         .changeSchema(sql)
         .map(
             result -> {
-              if (result.error() == null
-                  || result.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
-                statistics.countSchemaChange(sql, result.requireSuccess());
-              }
+              statistics.countSchemaChange(sql, result.requireSuccess());
               return Unit.VALUE;
             });
   }
 
   private Promise<Unit> changeSchema(Client client) {
     if (choices.drawChance(35)) {
-      return createVersion5Index(client);
+      return createIndex(client);
     }
     String label = "l%03d".formatted(choices.drawIndex(999));
     if (choices.drawChance(50) || acknowledgedLabels.contains(label)) {

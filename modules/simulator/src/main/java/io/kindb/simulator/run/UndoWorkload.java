@@ -3,7 +3,6 @@ package io.kindb.simulator.run;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -64,17 +63,13 @@ final class UndoWorkload implements Workload {
 
   @Override
   public List<ClientRole> listClientRoles() {
-    var roles = new ArrayList<>(List.of(new ClientRole(2, 500, this::runRound)));
-    if (ClusterFeature.PARENT_KEYS_IN_DELETES.isActiveIn(
-        cluster.getMachine(0).getMaxClusterVersion())) {
-      roles.add(
-          new ClientRole(
-              1,
-              2_000,
-              client ->
-                  new BlockUndoRound(client, choices.random(), statistics, ++blockCount).run()));
-    }
-    return roles;
+    return List.of(
+        new ClientRole(2, 500, this::runRound),
+        new ClientRole(
+            1,
+            2_000,
+            client ->
+                new BlockUndoRound(client, choices.random(), statistics, ++blockCount).run()));
   }
 
   /** The archive of a backup must agree with the partitions on the deletes of all workloads. */

@@ -1,6 +1,5 @@
 package io.kindb.simulator.run;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +45,7 @@ final class WorkloadMix {
         workloads.add(new CheckThenActWorkload(choices, statistics));
       }
       if (choices.drawChance(25)) {
-        workloads.add(
-            new DocumentWorkload(
-                choices, statistics, cluster.getMachine(0).getMaxClusterVersion()));
+        workloads.add(new DocumentWorkload(choices, statistics));
       }
       if (choices.drawChance(25)) {
         workloads.add(new SequenceWorkload(choices, statistics));
@@ -59,8 +56,7 @@ final class WorkloadMix {
       if (choices.drawChance(20)) {
         workloads.add(new ReassignmentWorkload(cluster, choices, statistics));
       }
-      if (ClusterFeature.UNDO.isActiveIn(cluster.getMachine(0).getMaxClusterVersion())
-          && choices.drawChance(50)) {
+      if (choices.drawChance(50)) {
         workloads.add(new UndoWorkload(cluster, choices, statistics));
       }
     }

@@ -85,16 +85,6 @@ class BatchedStepTest {
     assertThat(refusalCount).isPositive();
   }
 
-  @Test
-  void clusterOfVersion5GetsNoBatch() {
-    loadProjects(SimulatedCluster.startInVersion(1, NODE_COUNT, PARTITION_COUNT, 5));
-
-    awaitDelete(startDelete());
-
-    assertThat(client.query("SELECT * FROM kindb.cascades")).isEmpty();
-    assertThat(batchCount + pacedRequestCount).isZero();
-  }
-
   /** Project 2 has one task with one comment. */
   private void loadProjects(SimulatedCluster newCluster) {
     cluster = newCluster;

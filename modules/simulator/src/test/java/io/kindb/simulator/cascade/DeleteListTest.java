@@ -3,13 +3,10 @@ package io.kindb.simulator.cascade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code kindb.deletes} with deletes whose roots exceed a response. */
 class DeleteListTest {
@@ -36,17 +33,8 @@ class DeleteListTest {
   }
 
   @Test
-  void clusterOfThePreviousVersionListsAllRoots() {
-    var cluster = SimulatedCluster.startInVersion(1, 3, 8, 5);
-
-    assertThat(deleteRows(cluster).query(SUMS)).hasToString(EXPECTED_SUMS);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {5, ClusterVersion.LATEST})
-  void lowerBoundOnRowCountSelectsTheSameRowsAsAnyOtherCondition(int clusterVersion) {
-    SimulatedConnection client =
-        deleteRows(SimulatedCluster.startInVersion(1, 3, 8, clusterVersion));
+  void lowerBoundOnRowCountSelectsTheSameRowsAsAnyOtherCondition() {
+    SimulatedConnection client = deleteRows(SimulatedCluster.start(1, 3, 8));
     client.query("CREATE TABLE tasks (id int PRIMARY KEY)");
     for (int rowCount = 1; rowCount <= 600; rowCount += 3) {
       client.query("INSERT INTO tasks SELECT generate_series(1, %d)".formatted(rowCount));

@@ -6,21 +6,17 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.RestartCheck;
 import io.kindb.replication.NodePhase;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartCheckTest {
   private static final int NODE_COUNT = 3;
   private static final int PARTITION_COUNT = 60;
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, ClusterVersion.LATEST})
-  void rollingRestartWaitsForTheWarmUpAndTheLeaderships(int clusterVersion) {
-    SimulatedCluster cluster = startCluster(clusterVersion);
+  @Test
+  void rollingRestartWaitsForTheWarmUpAndTheLeaderships() {
+    SimulatedCluster cluster = startCluster();
     for (int index = 0; index < NODE_COUNT; index++) {
       int nodeId = cluster.getNodeId(index);
       cluster.stopNode(index);
@@ -43,7 +39,7 @@ class RestartCheckTest {
 
   @Test
   void liveNodeThatLacksCommittedEntriesBlocksARestart() {
-    SimulatedCluster cluster = startCluster(ClusterVersion.LATEST);
+    SimulatedCluster cluster = startCluster();
     cluster.connect(0).query("CREATE TABLE tasks (id int PRIMARY KEY, body text)");
     cluster.stopNode(2);
     cluster
@@ -65,7 +61,7 @@ class RestartCheckTest {
 
   @Test
   void restoredStoreBlocksARestartUntilItIsVerified() {
-    SimulatedCluster cluster = startCluster(ClusterVersion.LATEST);
+    SimulatedCluster cluster = startCluster();
     cluster.stopNode(2);
     cluster.getMachine(2).restoreDisk(cluster.getMachine(2).copyDisk());
     cluster.getMachine(1).pause();
@@ -84,7 +80,7 @@ class RestartCheckTest {
 
   @Test
   void nodeBlocksARestartFromTheBeginningOfItsStopUntilALeaderHasReachedIt() {
-    SimulatedCluster cluster = startCluster(ClusterVersion.LATEST);
+    SimulatedCluster cluster = startCluster();
     int nodeId = cluster.getNodeId(2);
     cluster.getNode(2).setPhase(NodePhase.STOPPING);
     assertThat(listBlockers(cluster)).contains("node %d: stopping".formatted(nodeId));
@@ -98,7 +94,7 @@ class RestartCheckTest {
 
   @Test
   void singleReplicaIsNeverSafe() {
-    SimulatedCluster cluster = startCluster(ClusterVersion.LATEST);
+    SimulatedCluster cluster = startCluster();
     cluster
         .getSimulation()
         .await(cluster.callAdmin(new AdminRequest.Configure(1, 6_000, null, null, null)));
@@ -108,9 +104,8 @@ class RestartCheckTest {
         .containsExactly("a partition needs 3 replicas to survive a restart, but has 1");
   }
 
-  private static SimulatedCluster startCluster(int clusterVersion) {
-    SimulatedCluster cluster =
-        SimulatedCluster.startInVersion(1, NODE_COUNT, PARTITION_COUNT, clusterVersion);
+  private static SimulatedCluster startCluster() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, NODE_COUNT, PARTITION_COUNT);
     cluster.getSimulation().runFor(8_000);
     assertThat(listBlockers(cluster)).isEmpty();
     return cluster;

@@ -3,13 +3,10 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions add the integers that a statement only sums. */
 class PartialSumTest {
@@ -26,10 +23,9 @@ class PartialSumTest {
           "SELECT sum(id), sum(small ORDER BY id), count(DISTINCT large), count(large) FROM %s",
           "SELECT sum(id) FROM %s GROUP BY label HAVING min(id) > 1 ORDER BY 1");
 
-  @ParameterizedTest
-  @ValueSource(ints = {5, ClusterVersion.LATEST})
-  void resultsEqualThoseOfWholeRows(int clusterVersion) {
-    SimulatedConnection client = loadRows(SimulatedCluster.startInVersion(1, 3, 4, clusterVersion));
+  @Test
+  void resultsEqualThoseOfWholeRows() {
+    SimulatedConnection client = loadRows(SimulatedCluster.start(1, 3, 4));
 
     for (String query : QUERIES) {
       assertThat(client.query(query.formatted("items")))

@@ -1,7 +1,5 @@
 package io.kindb.sql.activity;
 
-import io.kindb.catalog.SqlException;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
@@ -116,7 +114,7 @@ public final class ActivityCollector implements ActivitySource {
             (_, request) ->
                 request.listsSessions || request.detail == Detail.OVERVIEW
                     ? sessionLister
-                        .apply(request.detail == Detail.LOCKS && areDetailsActive())
+                        .apply(request.detail == Detail.LOCKS)
                         .map(sessions -> createReport(request, sessions))
                     : Promise.of(createReport(request, List.of())));
   }
@@ -138,7 +136,6 @@ public final class ActivityCollector implements ActivitySource {
 
   @Override
   public Promise<SessionList> listSessionsWithLocks() {
-    checkDetailsActive();
     return listSessions(Detail.LOCKS);
   }
 
@@ -147,14 +144,11 @@ public final class ActivityCollector implements ActivitySource {
     return collectReports(nodeIdLister.get(), Detail.INDEX_SCANS)
         .map(
             reports ->
-                new IndexScans(
-                    reports.scanCountsByIndexId,
-                    areDetailsActive() && reports.unreachableNodeIds.isEmpty()));
+                new IndexScans(reports.scanCountsByIndexId, reports.unreachableNodeIds.isEmpty()));
   }
 
   @Override
   public Promise<QueryList> listQueries(boolean resets) {
-    checkDetailsActive();
     return collectReports(nodeIdLister.get(), resets ? Detail.QUERY_RESET : Detail.QUERIES)
         .map(reports -> new QueryList(reports.listQueries(), reports.unreachableNodeIds));
   }
@@ -197,19 +191,9 @@ public final class ActivityCollector implements ActivitySource {
         .toList();
   }
 
-  private void checkDetailsActive() {
-    if (!areDetailsActive()) {
-      throw SqlException.createUnsupported("this view before the cluster's upgrade is finished");
-    }
-  }
-
-  private boolean areDetailsActive() {
-    return runtime.getClusterVersion().isActive(ClusterFeature.QUERY_STATISTICS);
-  }
-
   private Report createReport(Request request, List<SessionStatus> sessions) {
     int loopCount = runtime.getEventLoops().size();
-    Detail detail = areDetailsActive() ? request.detail : Detail.NONE;
+    Detail detail = request.detail;
     boolean isOverview = detail == Detail.OVERVIEW;
     List<QueryTotals> queries =
         switch (detail) {
@@ -261,7 +245,7 @@ public final class ActivityCollector implements ActivitySource {
   }
 
   private Promise<ReportMerger> collectReports(Collection<Integer> nodeIds, Detail detail) {
-    return collectReports(nodeIds, new Request(false, areDetailsActive() ? detail : Detail.NONE));
+    return collectReports(nodeIds, new Request(false, detail));
   }
 
   private Promise<ReportMerger> collectReports(Collection<Integer> nodeIds, Request request) {

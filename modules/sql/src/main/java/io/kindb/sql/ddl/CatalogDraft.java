@@ -118,8 +118,7 @@ final class CatalogDraft {
       if (table != null
           && (truncatedTableIds.contains(old.id())
               || conversionsByTableId.containsKey(old.id())
-              || !table.primaryKeyColumnIds().equals(old.primaryKeyColumnIds()))
-          && isFeatureActive.test(ClusterFeature.LOGICAL_REPLICATION)) {
+              || !table.primaryKeyColumnIds().equals(old.primaryKeyColumnIds()))) {
         putTable(table.withStreamProperties(table.streamProperties()));
       }
     }

@@ -22,8 +22,7 @@ final class ColumnTypes {
     Domain domain = UserTypes.findDomain(draft::getCatalog, name);
     return domain != null
         ? domain.baseType()
-        : ExpressionAdditions.checkType(
-            draft, ModifiedType.resolve(name, draft::getEnumTypes).toColumnType());
+        : ModifiedType.resolve(name, draft::getEnumTypes).toColumnType();
   }
 
   /** Throws 42704 unless a key or an index can have a column of {@code type}. */

@@ -9,7 +9,6 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TableConstraint.Check;
@@ -135,9 +134,6 @@ final class ConstraintCommands {
             .withIncludedColumns(
                 IndexCommands.resolveIncludedColumns(draft, getTable(), key.includedNames()))
             .withTiming(key.timing());
-    if (index.isDeferrable()) {
-      draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "a DEFERRABLE UNIQUE constraint");
-    }
     draft.editTable(tableId, table -> table.indexes.add(index));
   }
 

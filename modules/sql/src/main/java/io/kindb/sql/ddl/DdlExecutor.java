@@ -2,7 +2,6 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseLock;
-import io.kindb.catalog.Index;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
@@ -11,7 +10,6 @@ import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
 import io.kindb.partition.protocol.SequenceCounter;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -225,36 +223,21 @@ public final class DdlExecutor {
           .checkSchemaChange();
     }
     switch (command) {
-      case RoleCommand role -> {
-        if (RoleCommands.needsRoleOptions(role)) {
-          draft.checkFeature(
-              ClusterFeature.ROLE_OPTIONS,
-              "pg_monitor, or a role's setting, connection limit or table privilege,");
-        }
-        roles.bindCommand(role);
-      }
+      case RoleCommand role -> roles.bindCommand(role);
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
       case DdlCommand.CreateTableAs create ->
           new TableFromQuery(draft, expressions, analyzer).createTable(create);
       case DdlCommand.CreateView create -> views.createView(create, context);
       case DdlCommand.RenameViewColumn rename -> views.renameColumn(rename);
-      case CreateIndex create -> {
-        new IndexCommands(draft, expressions).createIndex(create);
-        if (IndexCommands.chooseKind(create) == Index.Kind.ORDERED) {
-          draft.checkFeature(ClusterFeature.ORDERED_INDEXES, "an ordered index");
-        }
-      }
+      case CreateIndex create -> new IndexCommands(draft, expressions).createIndex(create);
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
       case DdlCommand.AlterSequence alter -> new SequenceCommands(draft).alterSequence(alter);
       case CreateSchema create -> namespaces.createSchema(create);
       case DdlCommand.DropSchemas drop -> namespaces.dropSchemas(drop);
       case DdlCommand.DatabaseCommand.Create create -> namespaces.createDatabase(create);
       case DdlCommand.DatabaseCommand.Remove drop -> namespaces.dropDatabase(drop);
-      case DdlCommand.LockDatabase lock -> {
-        draft.checkFeature(ClusterFeature.DATABASE_LOCKS, "an import");
-        namespaces.lockDatabase(lock);
-      }
+      case DdlCommand.LockDatabase lock -> namespaces.lockDatabase(lock);
       case DdlCommand.PublicationCommand publication ->
           new PublicationCommands(draft).applyCommand(publication);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
@@ -282,9 +265,6 @@ public final class DdlExecutor {
     ActionTargetRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     if (!DumpMarkers.isLoadingDump(context)) {
       SearchQueryKeys.checkChange(draft.getBase(), draft.getClusterCatalog());
-    }
-    if (PublicationCommands.usesReplication(draft.getClusterCatalog())) {
-      draft.checkFeature(ClusterFeature.LOGICAL_REPLICATION, "logical replication");
     }
     return draft.buildChange();
   }

@@ -16,8 +16,6 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.View;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
-import io.kindb.runtime.ClusterFeature;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -46,14 +44,12 @@ public final class DefinitionUpgrader {
    * The conversion of a table or view.
    *
    * @param isCurrent tests that no other statement has altered it in a draft
-   * @param feature what all nodes must support first, or null
    */
   private record Task(
       int relationId,
       NamespaceKey namespace,
       Predicate<CatalogDraft> isCurrent,
-      DefinitionUpgrade upgrade,
-      @Nullable ClusterFeature feature) {}
+      DefinitionUpgrade upgrade) {}
 
   private record Failure(int relationId, String statement) {}
 
@@ -68,7 +64,6 @@ public final class DefinitionUpgrader {
   private final SchemaRegistry schemas;
   private final SchemaChanger schemaChanger;
   private final QueryAnalyzer analyzer;
-  private final ClusterVersion clusterVersion;
   private final BooleanSupplier isMetadataLeader;
   private final Set<Failure> failures = new HashSet<>();
 
@@ -85,13 +80,11 @@ public final class DefinitionUpgrader {
       SchemaRegistry schemas,
       SchemaChanger schemaChanger,
       QueryAnalyzer analyzer,
-      ClusterVersion clusterVersion,
       BooleanSupplier isMetadataLeader) {
     this.loop = loop;
     this.schemas = schemas;
     this.schemaChanger = schemaChanger;
     this.analyzer = analyzer;
-    this.clusterVersion = clusterVersion;
     this.isMetadataLeader = isMetadataLeader;
   }
 
@@ -145,10 +138,7 @@ public final class DefinitionUpgrader {
     running = task != null;
     if (task != null) {
       Promise<Unit> attempt =
-          isMetadataLeader.getAsBoolean()
-                  && (task.feature == null || clusterVersion.isActive(task.feature))
-              ? runUpgrade(task, task.upgrade)
-              : Promise.done();
+          isMetadataLeader.getAsBoolean() ? runUpgrade(task, task.upgrade) : Promise.done();
       attempt.onValue(_ -> loop.schedule(POLL_INTERVAL_MILLIS, this::runNextTask));
     }
   }
@@ -167,7 +157,7 @@ public final class DefinitionUpgrader {
       if (table.isVisible() && !table.equals(previousTablesById.get(table.id()))) {
         for (DefinitionUpgrade upgrade : DefinitionUpgrade.listUpgrades(catalog, table)) {
           if (!hasFailed(table.id(), upgrade)) {
-            return createTask(table, upgrade, null);
+            return createTask(table, upgrade);
           }
         }
         reportDefaults(table);
@@ -177,7 +167,6 @@ public final class DefinitionUpgrader {
     return null;
   }
 
-  /** A node of release 0.4.0 cannot read a converted view. */
   private @Nullable Task findViewTask(Schema schema) {
     Map<View, Optional<DefinitionUpgrade>> previousUpgrades = upgradesByView;
     upgradesByView = new LinkedHashMap<>();
@@ -197,14 +186,12 @@ public final class DefinitionUpgrader {
             view.id(),
             view.namespace(),
             draft -> draft.getBase().objects().contains(view),
-            upgrade,
-            ClusterFeature.CONVERTED_DEFINITIONS);
+            upgrade);
       }
     }
     return null;
   }
 
-  /** A node of release 0.4.0 would still write its own entries into the new index. */
   private @Nullable Task findSearchTask(Catalog catalog) {
     return catalog.tables().stream()
         .filter(Table::isVisible)
@@ -212,21 +199,14 @@ public final class DefinitionUpgrader {
             table ->
                 DefinitionUpgrade.listSearchUpgrades(catalog, table).stream()
                     .filter(upgrade -> !hasFailed(table.id(), upgrade))
-                    .map(
-                        upgrade ->
-                            createTask(table, upgrade, ClusterFeature.CONVERTED_DEFINITIONS)))
+                    .map(upgrade -> createTask(table, upgrade)))
         .findFirst()
         .orElse(null);
   }
 
-  private static Task createTask(
-      Table table, DefinitionUpgrade upgrade, @Nullable ClusterFeature feature) {
+  private static Task createTask(Table table, DefinitionUpgrade upgrade) {
     return new Task(
-        table.id(),
-        table.namespace(),
-        draft -> table.equals(draft.findTable(table.id())),
-        upgrade,
-        feature);
+        table.id(), table.namespace(), draft -> table.equals(draft.findTable(table.id())), upgrade);
   }
 
   private boolean hasFailed(int relationId, DefinitionUpgrade upgrade) {

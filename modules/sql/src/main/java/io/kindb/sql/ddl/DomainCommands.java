@@ -11,7 +11,6 @@ import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.DdlCommand.DomainCommand;
 import io.kindb.sql.ast.Expression;
@@ -52,7 +51,6 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
   }
 
   private void createDomain(DomainCommand.Create command) {
-    draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "a domain");
     if (!draft.resolveNewNamespace(command.name()).isPublic()) {
       throw SqlException.createUnsupported("a domain in a schema other than public");
     }
@@ -110,9 +108,6 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
   }
 
   private Domain addCheck(Domain domain, TableConstraint.Check check) {
-    if (check.notValid()) {
-      draft.checkFeature(ClusterFeature.UNVALIDATED_DOMAIN_CHECKS, "NOT VALID on a domain");
-    }
     String name = check.name() != null ? check.name() : domain.name() + "_check";
     for (int suffix = 1; check.name() == null && hasCheck(domain, name); suffix++) {
       name = domain.name() + "_check" + suffix;

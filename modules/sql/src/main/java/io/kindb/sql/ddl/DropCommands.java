@@ -10,7 +10,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.View;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction.DropColumn;
 import io.kindb.sql.ast.AlterAction.DropConstraint;
 import io.kindb.sql.ast.AlterAction.DropIdentity;
@@ -115,7 +114,7 @@ final class DropCommands {
         column.id(),
         builder -> {
           builder.markDropped();
-          builder.wasPublic = draft.isFeatureActive(ClusterFeature.TABLE_CLAIMS);
+          builder.wasPublic = true;
         });
     draft.editTable(
         tableId,

@@ -8,7 +8,6 @@ import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
 import io.kindb.sql.ast.RoutineCommand.CreateFunction;
@@ -66,7 +65,6 @@ record FunctionCommands(
   }
 
   private void createFunction(CreateFunction create) {
-    draft.checkFeature(ClusterFeature.ROUTINES, "CREATE FUNCTION");
     Routine created = bindFunction(create, 0);
     Routine existing = findSameSignature(created);
     checkNew(created, create.replaces() ? null : existing);

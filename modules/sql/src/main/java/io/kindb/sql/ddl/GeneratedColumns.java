@@ -8,7 +8,6 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.ColumnDefinition;
 import io.kindb.sql.ast.Expression;
@@ -67,7 +66,6 @@ record GeneratedColumns(CatalogDraft draft, StoredExpressions expressions, int t
   }
 
   private void defineGeneration(Column column, Expression expression, Set<String> generatedNames) {
-    draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "a generated column");
     if (column.domain() != null) {
       throw SqlException.createUnsupported("a generated column of a domain");
     }

@@ -7,7 +7,6 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
 import io.kindb.sql.ast.Expression;
 import java.util.List;
@@ -47,12 +46,6 @@ final class IndexCommands {
         definition.listComputedTexts().isEmpty()
             && !definition.isInverted()
             && !command.nullsNotDistinct();
-    if (command.nullsNotDistinct()) {
-      draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "NULLS NOT DISTINCT");
-    }
-    if (definition.isInverted()) {
-      draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a GIN index");
-    }
     List<Integer> columnIds =
         plain
             ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList()
@@ -87,9 +80,6 @@ final class IndexCommands {
   }
 
   static List<Integer> resolveIncludedColumns(CatalogDraft draft, Table table, List<String> names) {
-    if (!names.isEmpty()) {
-      draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "INCLUDE");
-    }
     checkColumnCount(names);
     return ColumnCommands.resolveColumnIds(table, names, "column \"%s\" does not exist");
   }

@@ -9,7 +9,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TermSource;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.expression.BoundCall;
@@ -131,12 +130,7 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
               SqlException.Field.HINT, "For LIKE on text, use the operator class gin_trgm_ops.");
     }
     return new IndexExpressions(
-        columns,
-        List.copyOf(keys),
-        predicate,
-        draft.isFeatureActive(ClusterFeature.CONVERTED_DEFINITIONS)
-            ? IndexExpressions.SEARCH_SEMANTICS_VERSION
-            : IndexExpressions.SEMANTICS_VERSION);
+        columns, List.copyOf(keys), predicate, IndexExpressions.SEARCH_SEMANTICS_VERSION);
   }
 
   private static void checkImmutable(BoundExpression expression, String role) {

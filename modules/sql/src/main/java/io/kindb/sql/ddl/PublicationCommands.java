@@ -2,14 +2,12 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Publication;
-import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.StreamProperties;
 import io.kindb.catalog.Table;
 import io.kindb.control.BlockRequiredException;
 import io.kindb.control.SchemaChange;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand.PublicationCommand;
 import io.kindb.sql.ast.QualifiedName;
 import java.util.LinkedHashSet;
@@ -72,9 +70,7 @@ record PublicationCommands(CatalogDraft draft) {
                   old.id(),
                   old.hasFullIdentity(),
                   draft.getBase().version(),
-                  draft.isFeatureActive(ClusterFeature.ROW_EVENTS)
-                      ? StreamProperties.TableName.of(table)
-                      : null)));
+                  StreamProperties.TableName.of(table))));
     }
   }
 
@@ -91,17 +87,6 @@ record PublicationCommands(CatalogDraft draft) {
       throw new BlockRequiredException();
     }
     return change;
-  }
-
-  /** Returns whether {@code catalog} needs the cluster feature of logical replication. */
-  static boolean usesReplication(Catalog catalog) {
-    return catalog.tables().stream().anyMatch(table -> table.customStreamProperties() != null)
-        || catalog.objects().stream()
-            .anyMatch(
-                object ->
-                    object instanceof Publication
-                        || (object instanceof Role role
-                            && role.privileges().contains(Role.Privilege.REPLICATION)));
   }
 
   private void createPublication(PublicationCommand.Create create) {

@@ -51,19 +51,6 @@ final class RoleCommands {
     }
   }
 
-  /** Returns whether {@code command} can store what {@link ClusterFeature#ROLE_OPTIONS} added. */
-  static boolean needsRoleOptions(RoleCommand command) {
-    return switch (command) {
-      case RoleCommand.Create create ->
-          create.attributes().connectionLimit() != null
-              || create.grantedNames().contains("pg_monitor");
-      case RoleCommand.Alter alter -> alter.attributes().connectionLimit() != null;
-      case RoleCommand.SetMembership membership -> membership.grantedNames().contains("pg_monitor");
-      case RoleCommand.Configure _, RoleCommand.SetPrivileges _ -> true;
-      case RoleCommand.Remove _ -> false;
-    };
-  }
-
   /** The session has checked the setting, and joined its values into one. */
   private void changeSetting(RoleCommand.Configure command) {
     Role role = resolveRole(Objects.requireNonNullElse(command.name(), context.getUserName()));

@@ -203,7 +203,6 @@ public final class StoredExpressions {
   private static void checkNodes(
       CatalogDraft draft, Expression expression, List<EnumType> enumTypes) {
     for (Expression node : streamNodes(expression).toList()) {
-      ExpressionAdditions.checkNode(draft, node);
       if (node instanceof Expression.Cast cast
           && UserTypes.findDomain(draft::getCatalog, cast.type()) != null) {
         throw SqlException.createUnsupported("a stored cast to the domain " + cast.type().name());

@@ -8,7 +8,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.Trigger;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
@@ -25,7 +24,6 @@ record TriggerCommands(
   private static final int MAX_TRIGGER_COUNT = 100;
 
   void createTrigger(RoutineCommand.CreateTrigger create) {
-    draft.checkFeature(ClusterFeature.ROUTINES, "CREATE TRIGGER");
     Table table = draft.resolveTable(create.table());
     RoutineCommand.Firing firing = create.firing();
     List<Trigger.Event> events =

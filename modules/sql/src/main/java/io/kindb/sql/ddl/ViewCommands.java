@@ -13,7 +13,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.View;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.Expression;
@@ -45,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
   void createView(DdlCommand.CreateView command, EvaluationContext context) {
-    draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "a view");
     Catalog catalog = draft.getCatalog();
     Schema schema = compileSchema(catalog);
     Query query = command.query();

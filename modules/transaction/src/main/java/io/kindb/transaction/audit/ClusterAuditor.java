@@ -6,7 +6,6 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.PinLocations;
 import io.kindb.kvclient.read.Snapshot;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -72,9 +71,6 @@ public final class ClusterAuditor {
 
     /** At one snapshot for all slices, concurrent writes cause no missing entry in the digest. */
     Promise<Unit> runSlices(Consumer<SliceResult> resultConsumer) {
-      if (!gateway.clusterVersion().isActive(ClusterFeature.AUDIT_SKETCHES)) {
-        return runSlices(/* snapshot= */ null, resultConsumer);
-      }
       return Auditor.runAttempts(
           gateway,
           schema -> {
@@ -86,8 +82,7 @@ public final class ClusterAuditor {
           });
     }
 
-    private Promise<Unit> runSlices(
-        @Nullable PinLocations snapshot, Consumer<SliceResult> resultConsumer) {
+    private Promise<Unit> runSlices(PinLocations snapshot, Consumer<SliceResult> resultConsumer) {
       return Parallel.forEach(
           assignSlices(snapshot),
           assignment ->
@@ -99,7 +94,7 @@ public final class ClusterAuditor {
                       }));
     }
 
-    private List<Assignment> assignSlices(@Nullable PinLocations snapshot) {
+    private List<Assignment> assignSlices(PinLocations snapshot) {
       var partitionIdsByNodeId = new TreeMap<Integer, List<Integer>>();
       for (int partitionId : partitionIds) {
         partitionIdsByNodeId

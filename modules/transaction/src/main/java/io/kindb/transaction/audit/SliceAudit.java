@@ -6,7 +6,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.read.PinLocations;
 import io.kindb.kvclient.read.Snapshot;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -53,11 +52,7 @@ final class SliceAudit {
     this.cancellation = cancellation;
     this.progressListener = progressListener;
     snapshot = new Snapshot(gateway);
-    tally =
-        new AuditTally(
-            schema.getPartitionCount(),
-            /* hasSketch= */ slice.mismatches() == null
-                && gateway.clusterVersion().isActive(ClusterFeature.AUDIT_SKETCHES));
+    tally = new AuditTally(schema.getPartitionCount(), /* hasSketch= */ slice.mismatches() == null);
     tables =
         schema.getTables().stream()
             .filter(table -> schema.findByNameOf(table.getTable()) == table)

@@ -9,7 +9,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.DeletePage;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
@@ -55,19 +54,13 @@ final class DeleteMarker {
         .runPass(deltas, delta -> markDeletedRow(delta.change()))
         .then(
             _ -> {
-              if (firstIntent == null
-                  && state.getTransactionSchema().isStaging()
-                  && hasParentKeys()) {
+              if (firstIntent == null && state.getTransactionSchema().isStaging()) {
                 markDiscardedRoot(deltas);
               }
               return firstIntent == null
                   ? Promise.done()
                   : markOtherRows(firstIntent, deltas.size());
             });
-  }
-
-  private boolean hasParentKeys() {
-    return state.getGateway().clusterVersion().isActive(ClusterFeature.PARENT_KEYS_IN_DELETES);
   }
 
   /**
@@ -99,8 +92,7 @@ final class DeleteMarker {
   }
 
   private Promise<Unit> markOtherRows(DeleteIntent intent, int deltaCount) {
-    boolean hasParentKeys = hasParentKeys();
-    boolean mayLackRows = hasParentKeys && (deltaCount < buffer.getSize() || !hasRoot);
+    boolean mayLackRows = deltaCount < buffer.getSize() || !hasRoot;
     return buffer
         .runPass(mayLackRows ? buffer.listChanges() : List.of(), this::markUnretainedRow)
         .then(
@@ -109,7 +101,7 @@ final class DeleteMarker {
                 // The tables of all roots are gone, and only a root lists the delete.
                 intent.rootKeys().add(intent.descendantKeys().removeFirst());
               }
-              return buffer.hasLiveRows() ? markLiveRows(hasParentKeys) : Promise.done();
+              return buffer.hasLiveRows() ? markLiveRows() : Promise.done();
             });
   }
 
@@ -153,9 +145,9 @@ final class DeleteMarker {
     }
   }
 
-  private Promise<Unit> markLiveRows(boolean hasParentKeys) {
+  private Promise<Unit> markLiveRows() {
     var cascadedTableIds = new HashSet<Integer>();
-    for (int tableId : hasParentKeys ? buffer.getTombstoneTableIds() : Set.<Integer>of()) {
+    for (int tableId : buffer.getTombstoneTableIds()) {
       TableSchema table = schema.findTable(tableId);
       cascadedTableIds.addAll(table == null ? List.of() : Edges.listCascadedTableIds(table));
     }
@@ -175,8 +167,7 @@ final class DeleteMarker {
                             change,
                             history.listEarlierVersions(change),
                             references,
-                            cascadedTableIds,
-                            hasParentKeys);
+                            cascadedTableIds);
                       }
                     }));
   }
@@ -189,18 +180,13 @@ final class DeleteMarker {
       RowChange change,
       List<RowHistory.Version> versions,
       ClearedReferences references,
-      Set<Integer> cascadedTableIds,
-      boolean hasParentKeys) {
+      Set<Integer> cascadedTableIds) {
     Row row = requireNonNull(change.row());
     TableSchema table = schema.findTable(change.tableId());
     for (ClearedReferences.Match match : references.listMatches(change.tableId(), row, versions)) {
-      if (hasParentKeys) {
-        (table == null ? requireNonNull(firstIntent) : getIntent(row.key()))
-            .references()
-            .add(match.reference());
-      } else if (table != null && match.isCommitted() && row.isSameRow(change.base())) {
-        getIntent(row.key()).nulledKeys().add(row.key());
-      }
+      (table == null ? requireNonNull(firstIntent) : getIntent(row.key()))
+          .references()
+          .add(match.reference());
     }
     if (table == null) {
       return;

@@ -8,7 +8,6 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
@@ -142,13 +141,9 @@ final class StatementReads implements RowReads {
   public ValueCursor scanValues(ScanRange range, RowProjection projection) {
     hasQueried = true;
 
-    RowProjection supported =
-        state.getGateway().clusterVersion().isActive(ClusterFeature.PARTIAL_SUMS)
-            ? projection
-            : projection.withoutSums();
     Promise<ValueCursor> cursor =
         prepareRead(range.table(), range.index())
-            .map(_ -> reader.openValueCursor(range, supported));
+            .map(_ -> reader.openValueCursor(range, projection));
     return ValueCursor.of(
         () -> cursor.then(ValueCursor::fetchValues), () -> cursor.getValue().getHeldBytes());
   }

@@ -19,7 +19,6 @@ import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.KeyMap;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
@@ -121,8 +120,7 @@ public final class TransactionState {
   /** Returns null if no read under {@code schema} can have to follow another session's block. */
   @Nullable WriterReads findWriterReads(Schema schema) {
     if ((nestingBlock == null && schema.listTablesWithUnpublishedColumns().isEmpty())
-        || !transactionSchema.followsLatestVersion()
-        || !gateway.clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS)) {
+        || !transactionSchema.followsLatestVersion()) {
       return null;
     }
     if (writerReads == null) {

@@ -23,7 +23,6 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementSettings;
@@ -178,8 +177,7 @@ final class WriteAttempt {
         && (settings.cascadeWaitMillis() < 0
             || settings.cascadeWaitMillis() >= MIN_TREE_WAIT_MILLIS)
         && !root.table().reachesChangingEdge()
-        && scope.schema().listExclusiveTableIds().isEmpty()
-        && state.getGateway().clusterVersion().isActive(ClusterFeature.TREE_DELETES);
+        && scope.schema().listExclusiveTableIds().isEmpty();
   }
 
   /** Yields false if nothing has changed, so that the delete needs a tombstone. */
@@ -262,21 +260,13 @@ final class WriteAttempt {
   }
 
   private Promise<Unit> addEvents(CommitRequest request) {
-    return logsEvents()
-        ? RowEventWriter.addEvents(
-            scope, state.getTransactionSchema().getPublicationHistory(), request)
-        : Promise.done();
+    return RowEventWriter.addEvents(
+        scope, state.getTransactionSchema().getPublicationHistory(), request);
   }
 
   private Promise<Unit> commitInserts(InsertPlan plan) {
-    if (logsEvents()) {
-      plan.addEvents();
-    }
+    plan.addEvents();
     return commit(plan.getRequest(), List.of());
-  }
-
-  private boolean logsEvents() {
-    return state.getGateway().clusterVersion().isActive(ClusterFeature.ROW_EVENTS);
   }
 
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
@@ -360,7 +350,7 @@ final class WriteAttempt {
     settings.commitGuard().listConditions().forEach(request::addCondition);
     settings.commitGuard().listWrites().forEach(request::addWrite);
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
-    return deltas.isEmpty() || !state.getGateway().clusterVersion().isActive(ClusterFeature.UNDO)
+    return deltas.isEmpty()
         ? runCommit(request, deltas)
         : new DeleteMarker(state, scope.schema(), request, settings.roleId())
             .markDeletes(deltas)

@@ -2,7 +2,6 @@ package io.kindb.transaction.migration;
 
 import io.kindb.catalog.Publication;
 import io.kindb.catalog.TableSchema;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.TableAccess;
@@ -39,8 +38,6 @@ final class BackfillColumns {
   boolean isBackfill(TableAccess.Modification update) {
     return update.kind() == TableAccess.Kind.UPDATE
         && state.getRepeatableSnapshot() == null
-        && (update.timestampColumnIds().isEmpty()
-            || state.getGateway().clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS))
         && !Publication.isPublished(
             state.getTransactionSchema().getBase().getCatalog(), update.table().getTable())
         && assignsOnlyNewColumns(update.table(), update.isAssigned())

@@ -8,7 +8,6 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.system.InternalRows;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.concurrent.TimeUnit;
@@ -37,9 +36,6 @@ final class BackfillRetries {
 
   /** {@code table} must have the failed block's columns. */
   Promise<Unit> recordFailure(Table table) {
-    if (!isActive()) {
-      return Promise.done();
-    }
     byte[] key = encodeKey(table);
     ByteWriter payload = InternalRows.startPayload(FORMAT);
     payload.writeInt(table.columns().size());
@@ -60,10 +56,8 @@ final class BackfillRetries {
 
   /** Yields whether a backfill of {@code table}, as other sessions have it, follows a failure. */
   Promise<Boolean> isRetry(Table table) {
-    return !isActive()
-        ? Promise.of(false)
-        : InternalRows.executeWithRetries(gateway, rows -> rows.readRow(encodeKey(table)))
-            .map(stored -> stored.isPresent() && appliesToTable(stored.orElseThrow(), table));
+    return InternalRows.executeWithRetries(gateway, rows -> rows.readRow(encodeKey(table)))
+        .map(stored -> stored.isPresent() && appliesToTable(stored.orElseThrow(), table));
   }
 
   private boolean appliesToTable(byte[] storedValue, Table table) {
@@ -72,10 +66,6 @@ final class BackfillRetries {
     long expiryMicros = reader.readLong();
     return gateway.wallClockMicros().getAsLong() < expiryMicros
         && table.columns().stream().skip(columnCount).noneMatch(Column::isOrWasPublic);
-  }
-
-  private boolean isActive() {
-    return gateway.clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS);
   }
 
   private static byte[] encodeKey(Table table) {

@@ -9,7 +9,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ColumnBackfill;
@@ -267,9 +266,7 @@ final class TableLockRule {
 
   /** Yields false if a concurrent writer must precede the block. */
   private Promise<Boolean> tryClaimRepetition() {
-    return state.getGateway().clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS)
-        ? tryClaimTable(TableClaims.REPETITION_ID)
-        : Promise.of(true);
+    return tryClaimTable(TableClaims.REPETITION_ID);
   }
 
   private Promise<Boolean> tryClaimTable(int otherTableId) {
@@ -288,9 +285,6 @@ final class TableLockRule {
 
   /** Yields false if a concurrent writer of the backfilled table has read one of them. */
   private Promise<Boolean> tryClaimWrittenTables() {
-    if (!state.getGateway().clusterVersion().isActive(ClusterFeature.TABLE_CLAIMS)) {
-      return Promise.of(true);
-    }
     Table table = requireNonNull(backfilledTable);
     return Promise.all(
             listWrittenTableIds().stream()

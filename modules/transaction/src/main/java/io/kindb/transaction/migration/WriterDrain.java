@@ -3,7 +3,6 @@ package io.kindb.transaction.migration;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.lock.LockSettings;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
@@ -64,9 +63,6 @@ public final class WriterDrain {
 
   /** See {@link SchemaStaging#drainWriters}. Fails with SQLSTATE 55P03 after the lock timeout. */
   Promise<Unit> drainWriters(List<Integer> tableIds, long lockVersion) {
-    if (!gateway.clusterVersion().isActive(ClusterFeature.WRITER_DRAIN)) {
-      return Promise.done();
-    }
     return drainNodes(new Request(tableIds, lockVersion))
         .recover(
             failure -> {

@@ -6,7 +6,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.DeleteSummary;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Parallel;
@@ -36,16 +35,11 @@ public record ClusterDeleteHistory(
       var lister = new LargeDeleteLister(gateway, minRowCount);
       return () -> lister.fetchDeletes(cancellationCheck);
     }
-    return gateway.clusterVersion().isActive(ClusterFeature.UNDO)
-        ? new DeleteLister(gateway, DeleteLister.MAX_ID)::fetchDeletes
-        : () -> Promise.of(List.of());
+    return new DeleteLister(gateway, DeleteLister.MAX_ID)::fetchDeletes;
   }
 
   @Override
   public Promise<UndoReport> undoDelete(UndoRequest request) {
-    if (!gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {
-      throw SqlException.createUnsupported("undo during a rolling upgrade");
-    }
     var retries = new Retries(gateway.loop(), new Cancellation());
     Promise<UndoReport> report =
         RetainedDelete.openDelete(gateway, request.deleteId(), retries)

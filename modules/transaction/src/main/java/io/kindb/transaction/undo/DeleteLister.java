@@ -5,7 +5,6 @@ import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.DeleteSummary;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Parallel;
@@ -155,7 +154,7 @@ final class DeleteLister {
         new PartitionRequest.ListDeletes(
             cursor.maxId,
             Math.max(MIN_RESPONSE_BYTES, roundBytes / cursors.size()),
-            gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_DELETE_LISTS));
+            /* limitsRoots= */ true);
     return gateway
         .router()
         .sendOrRefuse(cursor.partitionId, request)

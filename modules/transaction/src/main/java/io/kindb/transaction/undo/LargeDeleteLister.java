@@ -6,7 +6,6 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.DeleteSummary;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -69,8 +68,7 @@ final class LargeDeleteLister {
   }
 
   static boolean isUsefulFor(Gateway gateway, long minRowCount) {
-    return gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_DELETE_LISTS)
-        && computePartitionRowCount(gateway, minRowCount) >= MIN_PARTITION_ROW_COUNT;
+    return computePartitionRowCount(gateway, minRowCount) >= MIN_PARTITION_ROW_COUNT;
   }
 
   /** As {@link DeleteLister#fetchDeletes}. {@code cancellationCheck} runs before each round. */

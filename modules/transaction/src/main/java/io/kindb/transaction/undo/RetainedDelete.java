@@ -6,7 +6,6 @@ import io.kindb.partition.protocol.DeleteSummary;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -65,9 +64,9 @@ final class RetainedDelete implements DeleteSource {
   }
 
   private Promise<Unit> readSummary(int partitionId) {
-    boolean limitsRoots = gateway.clusterVersion().isActive(ClusterFeature.BOUNDED_DELETE_LISTS);
     return sendRequest(
-            partitionId, new PartitionRequest.ListDeletes(id, /* maxBytes= */ 0, limitsRoots))
+            partitionId,
+            new PartitionRequest.ListDeletes(id, /* maxBytes= */ 0, /* limitsRoots= */ true))
         .map(
             response -> {
               isExpired |= id.timestamp() < response.startTimestamp();

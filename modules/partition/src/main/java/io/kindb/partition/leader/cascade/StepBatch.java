@@ -19,7 +19,6 @@ import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -102,9 +101,8 @@ final class StepBatch {
     int depth = firstRequest.depth();
     boolean detaches =
         context
-                .thresholds()
-                .detachesLevel(depth, firstRequest.tombstoneWidth(), schema.getPartitionCount())
-            && leadership.hasFeature(ClusterFeature.DETACHED_TOMBSTONES);
+            .thresholds()
+            .detachesLevel(depth, firstRequest.tombstoneWidth(), schema.getPartitionCount());
     return detaches ? Tombstone.DETACHED_DEPTH : depth;
   }
 

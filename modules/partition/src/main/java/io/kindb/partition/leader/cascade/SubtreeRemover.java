@@ -13,7 +13,6 @@ import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
@@ -175,10 +174,8 @@ public final class SubtreeRemover {
     leadership.pendingWrites.addRanges(ranges, timestamp, owner);
     ranges.forEach(range -> leadership.history.recordBulkRemoval(range, timestamp));
     Effect effect =
-        leadership.hasFeature(ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL)
-            ? new Effect.Mutate(
-                timestamp, Mutation.createEmpty().withDeletePages(deletePages), cascadeId, ranges)
-            : new Effect.Cleanup(List.of(), List.of(), ranges);
+        new Effect.Mutate(
+            timestamp, Mutation.createEmpty().withDeletePages(deletePages), cascadeId, ranges);
     leadership.propose(
         effect,
         () -> {

@@ -14,7 +14,6 @@ import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -100,10 +99,7 @@ public final class TombstoneTracker {
       Mutation mutation,
       int tombstoneWidth,
       Runnable onApplied) {
-    Effect effect =
-        leadership.hasFeature(ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL)
-            ? new Effect.Mutate(timestamp, mutation, cascadeId, List.of())
-            : new Effect.Mutate(timestamp, mutation);
+    Effect effect = new Effect.Mutate(timestamp, mutation, cascadeId, List.of());
     List<Tombstone> created = List.copyOf(mutation.tombstones());
     if (created.isEmpty()) {
       leadership.propose(effect, onApplied);
@@ -316,9 +312,7 @@ public final class TombstoneTracker {
         new PartitionResponse.Tombstones(
             runningRoots.stream().map(ActiveTombstone::getStatus).toList(),
             List.copyOf(progressByCascadeId.values()),
-            leadership.hasFeature(ClusterFeature.LOGICAL_REPLICATION)
-                ? listCascadeIds()
-                : List.of()));
+            listCascadeIds()));
   }
 
   /** Includes the cascades that are complete, but whose tombstones are not removed yet. */

@@ -10,7 +10,6 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -64,7 +63,7 @@ public final class DeleteLogHandler {
    */
   public void applyRetention() {
     long seconds = retentionSeconds.getAsLong();
-    if (isMovingStart || seconds < 0 || !leadership.hasFeature(ClusterFeature.UNDO)) {
+    if (isMovingStart || seconds < 0) {
       return;
     }
     if (leadership.isDeleteLogEnabled != (seconds > 0)) {

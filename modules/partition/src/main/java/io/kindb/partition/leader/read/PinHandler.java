@@ -12,7 +12,6 @@ import io.kindb.partition.read.PinnedTombstones;
 import io.kindb.partition.read.SnapshotView;
 import io.kindb.partition.read.StateRetainer;
 import io.kindb.partition.state.Effect;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.storage.StorageSnapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,8 +104,7 @@ final class PinHandler implements StateRetainer.Source {
 
   @Override
   public boolean canRetainState() {
-    return leadership.isActive()
-        && leadership.hasFeature(ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL);
+    return leadership.isActive();
   }
 
   @Override
