@@ -46,7 +46,10 @@ public final class BackupNode {
   private final Gateway gateway;
   private final List<PartitionHost> partitionHosts;
   private final ObjectStore.Factory stores;
-  private final RestoredStore restoredStore;
+
+  /** Null on a gateway, which only forwards commands. */
+  private final @Nullable RestoredStore restoredStore;
+
   private final TaskTable tasks;
   private @Nullable BackupCoordinator coordinator;
 
@@ -59,7 +62,7 @@ public final class BackupNode {
    */
   public BackupNode(
       NodeRuntime runtime,
-      Storage storage,
+      @Nullable Storage storage,
       ControlNode control,
       Gateway gateway,
       List<PartitionHost> partitionHosts,
@@ -70,7 +73,7 @@ public final class BackupNode {
     this.partitionHosts = partitionHosts;
     this.stores = stores;
     loop = gateway.loop();
-    restoredStore = new RestoredStore(runtime, storage);
+    restoredStore = storage == null ? null : new RestoredStore(runtime, storage);
     tasks = new TaskTable(loop);
   }
 
@@ -98,7 +101,7 @@ public final class BackupNode {
 
   /** Must complete between the node's joining and the opening of its replicas. */
   public Promise<Unit> prepareStorage() {
-    return restoredStore.joinCluster(control.getClusterId());
+    return requireNonNull(restoredStore).joinCluster(control.getClusterId());
   }
 
   /** Blocks on the disk. Must precede {@link ControlNode#start}. */
@@ -190,7 +193,8 @@ public final class BackupNode {
       case BackupRequest.Restore restore ->
           new ClusterRestore(runtime, openArchive(restore.url()), restore)
               .restoreCluster(control.getInitializer());
-      case BackupRequest.Load load -> restoredStore.loadReplicas(openArchive(load.url()), load);
+      case BackupRequest.Load load ->
+          requireNonNull(restoredStore).loadReplicas(openArchive(load.url()), load);
     };
   }
 

@@ -61,6 +61,13 @@ final class ClusterCommand {
     @Nullable Integer nodeCount;
 
     @Option(
+        names = "--gateways",
+        paramLabel = "N",
+        description =
+            "Least number of gateways. Their ports follow those of the nodes. Default: 0.")
+    int gatewayCount;
+
+    @Option(
         names = "--partitions",
         paramLabel = "N",
         description = "Partition count. Default: " + AdminRequest.DEFAULT_PARTITION_COUNT + ".")
@@ -100,18 +107,25 @@ final class ClusterCommand {
       RestoreOptions.Source source = restoreOptions == null ? null : selectSource(restoreOptions);
       ClusterDefinition base =
           LocalCluster.exists(directory) ? readExistingDefinition() : createDefinition();
+      checkRange(
+          "--gateways",
+          gatewayCount,
+          0,
+          ClusterDefinition.MAX_NODE_COUNT - base.countStorageNodes());
       ResourceBudget budget =
           new ResourceBudget(
               Objects.requireNonNullElse(memoryBytes, base.budget().memoryBytes()),
               Objects.requireNonNullElse(loopCount, base.budget().loopCount()));
+      ClusterDefinition definition = base.withBudget(budget).withGateways(gatewayCount);
       LocalCluster cluster =
           source == null
-              ? LocalCluster.start(directory, base.withBudget(budget))
+              ? LocalCluster.start(directory, definition)
               : LocalCluster.start(
                   directory,
-                  base.withBudget(budget),
+                  definition,
                   client ->
-                      source.restoreCluster(client, /* replicaCount= */ null, base.nodeCount()));
+                      source.restoreCluster(
+                          client, /* replicaCount= */ null, base.countStorageNodes()));
       printLine(
           "A cluster of %d nodes is running. Connect with:",
           cluster.getNodes().stream().filter(LocalNode::isRunning).count());
@@ -122,6 +136,11 @@ final class ClusterCommand {
               .orElseThrow()
               .getAddress();
       printLine("  psql -h %s -p %d -U kindb kindb", address.host(), address.port());
+      cluster
+          .getGateways()
+          .forEach(
+              gateway ->
+                  printLine("A gateway serves SQL on port %d.", gateway.getAddress().port()));
     }
 
     private RestoreOptions.Source selectSource(RestoreOptions options) {
@@ -149,10 +168,10 @@ final class ClusterCommand {
       ClusterDefinition existing = LocalCluster.open(directory).getDefinition();
       checkUnchanged("--partitions", partitionCount, existing.partitionCount());
       checkUnchanged("--port", basePort, existing.basePort());
-      if (nodeCount != null && nodeCount > existing.nodeCount()) {
+      if (nodeCount != null && nodeCount > existing.countStorageNodes()) {
         throw new CommandException(
             "the cluster in %s has %d nodes; add more with 'kindb cluster add-node'",
-            directory, existing.nodeCount());
+            directory, existing.countStorageNodes());
       }
       return existing;
     }
@@ -177,12 +196,13 @@ final class ClusterCommand {
     @Override
     protected void execute() throws InterruptedException {
       LocalCluster cluster = LocalCluster.open(directory);
-      checkRange("--count", count, 1, ClusterDefinition.MAX_NODE_COUNT - cluster.getNodes().size());
+      checkRange(
+          "--count", count, 1, ClusterDefinition.MAX_NODE_COUNT - cluster.listProcesses().size());
       cluster.addNodes(count).forEach(this::printStarted);
     }
   }
 
-  @Command(name = "start-node", description = "Start a stopped or killed node again.")
+  @Command(name = "start-node", description = "Start a stopped or killed node or gateway again.")
   static final class StartNode extends DirectoryCommand {
     @Option(
         names = "--node-id",
@@ -199,7 +219,7 @@ final class ClusterCommand {
     @Override
     protected void execute() throws InterruptedException {
       LocalCluster cluster = LocalCluster.open(directory);
-      LocalNode node = selectNode(cluster.getNodes());
+      LocalNode node = selectNode(cluster.listProcesses());
       boolean wasRunning = node.isRunning();
       cluster.startNode(node.getIndex());
       if (wasRunning) {
@@ -234,7 +254,7 @@ final class ClusterCommand {
 
     @Override
     protected void execute() {
-      List<LocalNode> nodes = LocalCluster.open(directory).getNodes();
+      List<LocalNode> nodes = LocalCluster.open(directory).listProcesses();
       if (json) {
         printLine("%s", formatJson(nodes));
         return;
@@ -244,27 +264,28 @@ final class ClusterCommand {
         Optional<String> pid = node.findProcess().map(process -> Long.toString(process.pid()));
         printLine(
             ROW_FORMAT,
-            node.findNodeId().map(String::valueOf).orElse("-"),
+            node.findNodeId().map(String::valueOf).orElse(node.isGateway() ? "gateway" : "-"),
             node.getIndex(),
             pid.orElse("-"),
             node.getAddress().port(),
             pid.isPresent() ? "running" : "stopped",
-            node.getDataDirectory());
+            node.isGateway() ? "-" : node.getDataDirectory());
       }
     }
 
     private static ObjectNode formatJson(List<LocalNode> nodes) {
       ObjectNode status = JsonNodeFactory.instance.objectNode();
-      ArrayNode entries = status.putArray("nodes");
+      ArrayNode nodeEntries = status.putArray("nodes");
+      ArrayNode gatewayEntries = status.putArray("gateways");
       for (LocalNode node : nodes) {
         Optional<Long> pid = node.findProcess().map(ProcessHandle::pid);
-        entries
+        (node.isGateway() ? gatewayEntries : nodeEntries)
             .addObject()
             .put("index", node.getIndex())
             .put("node_id", node.findNodeId().orElse(null))
             .put("pid", pid.orElse(null))
             .put("sql_port", node.getAddress().port())
-            .put("data_directory", node.getDataDirectory().toString())
+            .put("data_directory", node.isGateway() ? null : node.getDataDirectory().toString())
             .put("running", pid.isPresent());
       }
       return status;

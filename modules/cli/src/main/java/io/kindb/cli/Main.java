@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       ClusterCommand.class,
       NodeCommand.class,
+      GatewayCommand.class,
       InitCommand.class,
       BackupCommand.class,
       StatusCommand.class,

@@ -6,12 +6,14 @@ import io.kindb.cli.client.AdminClient;
 import io.kindb.cli.client.CommandException;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.NodeStatus;
+import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** {@code kindb status}. */
 @Command(name = "status", description = "Show a cluster's settings, nodes and pending moves.")
 final class StatusCommand extends HostCommand {
-  private static final String ROW_FORMAT = "%-6s %-24s %-10s %-16s %8s %8s %8s %12s";
+  private static final String ROW_FORMAT = "%-7s %-24s %-10s %-16s %8s %8s %8s %12s";
 
   @Override
   protected void execute() throws InterruptedException {
@@ -42,7 +44,9 @@ final class StatusCommand extends HostCommand {
           "REPLICAS",
           "LEADERS",
           "MAX VERSION");
-      for (NodeStatus node : status.nodes()) {
+      List<NodeStatus> nodes =
+          Stream.concat(status.nodes().stream(), status.gateways().stream()).toList();
+      for (NodeStatus node : nodes) {
         printLine(
             ROW_FORMAT,
             node.nodeId(),
@@ -50,11 +54,11 @@ final class StatusCommand extends HostCommand {
             node.zone(),
             node.state(),
             node.catalogVersion(),
-            node.replicaCount(),
-            node.leaderCount(),
+            node.isGateway() ? "gateway" : node.replicaCount(),
+            node.isGateway() ? "-" : node.leaderCount(),
             node.maxClusterVersion());
       }
-      for (NodeStatus node : status.nodes()) {
+      for (NodeStatus node : nodes) {
         node.problems()
             .forEach(problem -> printLine("Node %d is degraded: %s", node.nodeId(), problem));
       }

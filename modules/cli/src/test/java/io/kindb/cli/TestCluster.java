@@ -62,6 +62,22 @@ final class TestCluster {
         "start", "--port", basePort, "--partitions", 16, "--memory", memory, "--loops", 2);
   }
 
+  /** Starts three nodes, followed by {@code count} gateways. */
+  void startWithGateways(int count) {
+    runClusterCommand(
+        "start",
+        "--port",
+        basePort,
+        "--partitions",
+        16,
+        "--memory",
+        "512M",
+        "--loops",
+        2,
+        "--gateways",
+        count);
+  }
+
   /** {@code options} name the backup. */
   void restore(int nodeCount, Object... options) {
     runClusterCommand(
@@ -107,7 +123,7 @@ final class TestCluster {
   }
 
   LocalNode getNode(int index) {
-    return LocalCluster.open(directory).getNodes().get(index);
+    return LocalCluster.open(directory).listProcesses().get(index);
   }
 
   NodeAddress getAddress(int index) {

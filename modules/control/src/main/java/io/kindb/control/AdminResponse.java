@@ -28,7 +28,7 @@ public sealed interface AdminResponse {
 
   /**
    * {@code pendingMoveCount} counts the groups that are moving or waiting to move. Only the
-   * metadata leader knows it.
+   * metadata leader knows it. {@code nodes} has only the storage nodes.
    */
   @Tag(7)
   record Status(
@@ -37,7 +37,8 @@ public sealed interface AdminResponse {
       int pendingMoveCount,
       List<NodeStatus> nodes,
       int clusterVersion,
-      @Since(5) List<String> placementWarnings)
+      @Since(5) List<String> placementWarnings,
+      @Since(7) List<NodeStatus> gateways)
       implements AdminResponse {
     public static final int UNKNOWN_MOVE_COUNT = -1;
 

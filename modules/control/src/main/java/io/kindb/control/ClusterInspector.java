@@ -6,8 +6,13 @@ import java.util.Optional;
 
 /** Reports the state of the cluster. Each instance belongs to one event loop. */
 public interface ClusterInspector {
-  /** Asks every node for its status. The result is ordered by node id. */
+  /** Asks every storage node for its status. The result is ordered by node id. */
   Promise<List<NodeStatus>> listNodes();
+
+  /** As {@link #listNodes}, followed by the gateways. */
+  default Promise<List<NodeStatus>> listNodesAndGateways() {
+    return listNodes();
+  }
 
   /** Asks every node for the partitions that it leads. The result is ordered by partition id. */
   Promise<List<PartitionStatus>> listPartitions();

@@ -1,5 +1,6 @@
 package io.kindb.control;
 
+import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Since;
 import java.util.List;
@@ -29,6 +30,10 @@ public record NodeStatus(
     List<String> problems,
     @Since(5) List<Integer> awaitedNodeIds,
     @Since(5) @Nullable Resources resources) {
+  public boolean isGateway() {
+    return Network.isGatewayId(nodeId);
+  }
+
   /** {@code loopDelayMicros} is the mean wait of a task on the slowest event loop. */
   @Since(5)
   public record Resources(long loopDelayMicros, long dataBytes, long freeBytes) {}

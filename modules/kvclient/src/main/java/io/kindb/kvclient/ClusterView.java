@@ -3,6 +3,7 @@ package io.kindb.kvclient;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import java.util.Collection;
 import java.util.Set;
 
 /** What a node knows about placement and the catalog. It may be stale. Thread-safe. */
@@ -22,9 +23,14 @@ public interface ClusterView {
    */
   void requestRefresh();
 
-  /** Returns the ids of the cluster's nodes, in ascending order. */
+  /** Returns the ids of the cluster's storage nodes, in ascending order. */
   default Set<Integer> getMemberIds() {
     return Set.of();
+  }
+
+  /** Returns the ids of all nodes that can have sessions: storage nodes and gateways. */
+  default Collection<Integer> listSqlNodeIds() {
+    return getMemberIds();
   }
 
   /** Returns the least memory budget that a member has stated, or {@code Long.MAX_VALUE}. */

@@ -15,6 +15,7 @@ import io.kindb.sql.session.SessionClient;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private final EventLoop loop;
   private final BackendWriter writer;
   private final InputQueue input;
+  private final BooleanSupplier isSuspended;
   private final SessionEndpoint endpoint;
   private final Session session;
   private final QueryProcessor processor;
@@ -73,11 +75,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       EventLoop loop,
       BackendWriter writer,
       InputQueue input,
+      BooleanSupplier isSuspended,
       Function<SessionClient, Session> openSession) {
     this.channel = channel;
     this.loop = loop;
     this.writer = writer;
     this.input = input;
+    this.isSuspended = isSuspended;
     endpoint = new SessionEndpoint(this, channel, writer, input);
     session = openSession.apply(endpoint);
     outputMemory = session.getAccount().openAccount(MemoryUse.CLIENT_OUTPUT);
@@ -156,9 +160,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == ConnectionEvent.DRAIN) {
+    if (event instanceof ConnectionEvent.Drain) {
       isDraining = true;
       processMessages();
+    } else if (event instanceof ConnectionEvent.Termination(SqlException error) && !isClosing) {
+      terminate(error);
     } else if (Channels.isEndOfInput(event) && !hasInputEnded) {
       hasInputEnded = true;
       input.add(new FrontendMessage.Terminate());
@@ -209,7 +215,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     int messageCount = 0;
     while (!isMessageRunning && !isClosing && channel.isWritable() && !isPaused) {
       // Under heap pressure, only open transactions continue.
-      if (getAccount().getBudget().isUnderPressure() && processor.isIdle() && input.hasWork()) {
+      if (input.hasWork()
+          && ((getAccount().getBudget().isUnderPressure() && processor.isIdle())
+              || isSuspended.getAsBoolean())) {
         isPaused = true;
         loop.schedule(MEMORY_POLL_MILLIS, this::endPause);
         break;

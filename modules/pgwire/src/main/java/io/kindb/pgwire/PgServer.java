@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.netty.ConnectionLimits;
 import io.kindb.runtime.netty.DelayedAcknowledgementHandler;
@@ -69,7 +70,8 @@ public final class PgServer implements AutoCloseable {
                 ? null
                 : new ClientTls.Configuration(tlsContext, handshakeExecutor, options.requiresTls()),
             new SessionSlots(options.maxConnections()),
-            options.memoryBudget());
+            options.memoryBudget(),
+            options.isSuspended());
     var initializer =
         new ChannelInitializer<>() {
           @Override
@@ -113,7 +115,19 @@ public final class PgServer implements AutoCloseable {
    */
   public void drain(long timeoutMillis) {
     listeners.close().awaitUninterruptibly();
-    clients.forEach(channel -> channel.pipeline().fireUserEventTriggered(ConnectionEvent.DRAIN));
+    clients.forEach(
+        channel -> channel.pipeline().fireUserEventTriggered(new ConnectionEvent.Drain()));
+    clients.newCloseFuture().awaitUninterruptibly(timeoutMillis);
+  }
+
+  /**
+   * Stops listening, and ends each connection with {@code error} at once. Waits as {@link #drain}.
+   */
+  public void terminateSessions(SqlException error, long timeoutMillis) {
+    listeners.close().awaitUninterruptibly();
+    clients.forEach(
+        channel ->
+            channel.pipeline().fireUserEventTriggered(new ConnectionEvent.Termination(error)));
     clients.newCloseFuture().awaitUninterruptibly(timeoutMillis);
   }
 

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import io.kindb.runtime.MemoryBudget;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +15,22 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBudget counts large messages and unsent results
  * @param tlsContext if present, clients are offered TLS
  * @param requiresTls whether clients that are not on a loopback address must accept that offer
+ * @param isSuspended while it is true, no session starts to process a message
  */
 public record PgServerOptions(
     @Nullable Supplier<List<String>> passwords,
     int maxConnections,
     MemoryBudget memoryBudget,
     @Nullable SslContext tlsContext,
-    boolean requiresTls) {}
+    boolean requiresTls,
+    BooleanSupplier isSuspended) {
+  /** The options of a server that is never suspended. */
+  public PgServerOptions(
+      @Nullable Supplier<List<String>> passwords,
+      int maxConnections,
+      MemoryBudget memoryBudget,
+      @Nullable SslContext tlsContext,
+      boolean requiresTls) {
+    this(passwords, maxConnections, memoryBudget, tlsContext, requiresTls, () -> false);
+  }
+}

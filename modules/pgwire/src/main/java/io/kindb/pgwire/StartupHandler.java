@@ -110,7 +110,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == ConnectionEvent.DRAIN) {
+    if (event instanceof ConnectionEvent) {
       close();
     } else if (Channels.isEndOfInput(event) && !isClosed) {
       if (deferredMessages == null) {
@@ -293,6 +293,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
             loop,
             writer,
             new InputQueue(channel, decoder, admission.memoryBudget()),
+            admission.isSuspended(),
             client -> factory.openSession(role, parameters, client));
     writer.writeBackendKeyData(connection.createCancelKey(RANDOM.nextInt()));
     writer.writeReadyForQuery(TransactionStatus.IDLE);

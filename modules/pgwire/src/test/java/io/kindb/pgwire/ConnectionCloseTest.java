@@ -47,7 +47,7 @@ class ConnectionCloseTest {
   void sendsPendingOutputAfterDrainAndRunsNoLaterStatement() {
     client.stopReading();
     client.send(QUERY);
-    client.channel.pipeline().fireUserEventTriggered(ConnectionEvent.DRAIN);
+    client.channel.pipeline().fireUserEventTriggered(new ConnectionEvent.Drain());
     client.send(QUERY);
     assertPendingResponses("CZE(57P01)");
   }

@@ -160,7 +160,7 @@ class QueryProtocolTest {
   @Test
   void drainsAfterRunningStatement() {
     client.send(encodeMessage('Q', "wait"));
-    client.channel.pipeline().fireUserEventTriggered(ConnectionEvent.DRAIN);
+    client.channel.pipeline().fireUserEventTriggered(new ConnectionEvent.Drain());
     assertThat(client.channel.isOpen()).isTrue();
     client.session.cancel();
     assertThat(client.receive()).isEqualTo("E(57014)ZE(57P01)");

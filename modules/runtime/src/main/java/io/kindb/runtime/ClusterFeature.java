@@ -22,6 +22,9 @@ public enum ClusterFeature {
   /** A commit logs each statement's changes of its published rows, besides its net effect. */
   ROW_EVENTS(6),
 
+  /** The image lists gateways, which have no replicas. */
+  GATEWAYS(7),
+
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4);
 

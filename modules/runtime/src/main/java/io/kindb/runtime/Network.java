@@ -2,6 +2,7 @@ package io.kindb.runtime;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The node's identity and address book. Thread-safe.
@@ -14,6 +15,13 @@ public interface Network {
   /** The id of a node that has not joined a cluster, and of an unknown node. */
   int NO_NODE = 0;
 
+  /** The ids from this one on belong to gateways: processes that serve SQL and have no store. */
+  int FIRST_GATEWAY_ID = 1_000_001;
+
+  static boolean isGatewayId(int nodeId) {
+    return nodeId >= FIRST_GATEWAY_ID;
+  }
+
   NodeAddress getLocalAddress();
 
   /** Returns the id given to {@link #setIdentity}, or {@link #NO_NODE}. */
@@ -23,6 +31,9 @@ public interface Network {
   void setIdentity(long clusterId, int nodeId);
 
   void setPeerAddress(int nodeId, NodeAddress address);
+
+  /** Forgets the addresses of the peers that {@code isRemoved} accepts. */
+  void removePeers(IntPredicate isRemoved);
 
   /** Sets the node ids of each partition's replicas. The arrays must not be modified afterwards. */
   void setReplicaSets(List<int[]> replicaSets);

@@ -1,5 +1,8 @@
 package io.kindb.server;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.backup.BackupNode;
 import io.kindb.backup.restore.RestoredStore;
 import io.kindb.backup.undo.BackupDeleteArchive;
@@ -28,6 +31,7 @@ import io.kindb.replication.StateMachine;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.LoopCalls;
+import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -46,13 +50,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One database node: replication, partitions, transactions, the control plane and SQL, on any
- * runtime and store. The constructor registers handlers on every loop, so it is called before the
- * loops run. The returned promises belong to loop 0.
+ * runtime and store. A gateway is a node without a store, and so without replicas. The constructor
+ * registers handlers on every loop, so it is called before the loops run. The returned promises
+ * belong to loop 0.
  */
 public final class Node implements AutoCloseable {
   /** A reason why the process must stop this node. */
   public sealed interface Exit {
-    /** The node was decommissioned or replaced. */
+    /** The node was decommissioned or replaced, or is a gateway that was silent. */
     record Removed() implements Exit {}
 
     /** The store is corrupt or was rolled back. The node may join again with an empty one. */
@@ -75,7 +80,7 @@ public final class Node implements AutoCloseable {
   private static final long PIN_POLL_INTERVAL_MILLIS = 100;
 
   private final NodeRuntime runtime;
-  private final Storage storage;
+  private final @Nullable Storage storage;
   private final NodeOptions options;
   private final EventLoop controlLoop;
   private final ControlNode control;
@@ -88,8 +93,16 @@ public final class Node implements AutoCloseable {
   private final Promise<Exit> exit = new Promise<>();
   private volatile @Nullable ReplicationNode replication;
 
-  /** Blocks on the disk. Throws {@link InvalidStoreException} if the node's identity is corrupt. */
-  public Node(NodeRuntime runtime, Storage storage, NodeOptions options) {
+  /**
+   * Blocks on the disk. Throws {@link InvalidStoreException} if the node's identity is corrupt. A
+   * gateway has no {@code storage}.
+   */
+  public Node(NodeRuntime runtime, @Nullable Storage storage, NodeOptions options) {
+    checkInvariant(
+        options.control().isGateway() == (storage == null),
+        "storage=%s does not match %s",
+        storage,
+        options.control());
     this.runtime = runtime;
     this.storage = storage;
     this.options = options;
@@ -150,9 +163,17 @@ public final class Node implements AutoCloseable {
     backup.start();
     control
         .joinCluster(
-            () -> ReplicationNode.readMetadataReplica(runtime, storage, options.replication()))
-        .then(nodeId -> backup.prepareStorage().map(_ -> openReplication(nodeId)))
-        .then(this::startControl)
+            () ->
+                ReplicationNode.readMetadataReplica(
+                    runtime, requireNonNull(storage), options.replication()))
+        .then(
+            nodeId ->
+                storage == null
+                    ? control.startGateway()
+                    : backup
+                        .prepareStorage()
+                        .map(_ -> openReplication(nodeId))
+                        .then(this::startControl))
         .onComplete(
             (_, failure) -> {
               switch (failure) {
@@ -180,6 +201,21 @@ public final class Node implements AutoCloseable {
 
   public Promise<Exit> getExit() {
     return exit;
+  }
+
+  /** Returns whether this is a gateway that was removed, or is finding that out. Thread-safe. */
+  public boolean mayBeRemovedGateway() {
+    return control.mayBeRemovedGateway();
+  }
+
+  /** Has a stopping gateway removed at once, unless no metadata leader answers. On loop 0. */
+  public Promise<Unit> leaveIfGateway() {
+    return control.leaveIfGateway();
+  }
+
+  /** Returns addresses through which a node can join this one's cluster. Thread-safe. */
+  public List<NodeAddress> selectPeerAddresses() {
+    return control.selectPeerAddresses();
   }
 
   public DecommissionProgress getDecommission() {
@@ -335,7 +371,7 @@ public final class Node implements AutoCloseable {
     LOGGER.info("recovering the replicas of nodeId={}", nodeId);
     return ReplicationNode.open(
         runtime,
-        storage,
+        requireNonNull(storage),
         options.replication(),
         this::createStateMachine,
         this::reportInvalidStore);

@@ -80,13 +80,13 @@ final class SqlLayer {
     EventLoop loop = gateway.loop();
     int loopCount = runtime.getEventLoops().size();
     var database = new ClusterDatabase(gateway, resources);
-    var directory = new SessionDirectory(runtime, loop);
+    var directory = new SessionDirectory(runtime, loop, gateway.cluster()::listSqlNodeIds);
     var monitor = new ActivityMonitor(loop, runtime::getWallClockMicros);
     var collector =
         new ActivityCollector(
             runtime,
             loop,
-            control::getMemberIds,
+            gateway.cluster()::listSqlNodeIds,
             gateway.cluster()::isNodeDeadOrRemoved,
             monitor,
             directory::describeSessions);
@@ -144,7 +144,7 @@ final class SqlLayer {
             this::getSessionDefaults,
             monitor,
             collector::listSessions,
-            new ConnectionLimiter(runtime, loop, control::getMemberIds),
+            new ConnectionLimiter(runtime, loop, gateway.cluster()::listSqlNodeIds),
             slots,
             loopCount);
     return new LoopEngine(engine, database, monitor, collector, slots);

@@ -24,6 +24,7 @@ import io.kindb.storage.Storage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the state of a node and its cluster. It works only on request. */
 public final class StatusCollector {
@@ -32,6 +33,7 @@ public final class StatusCollector {
    *
    * @param requestCount the requests that the loop's gateway has sent to partitions
    * @param cascadeAgesMillis one for each unfinished cascade whose root has a replica on the loop
+   * @param storage null on a gateway
    */
   public record LoopStatistics(
       long requestCount,
@@ -42,11 +44,11 @@ public final class StatusCollector {
       StatementStatistics statements,
       Map<RetryException.Reason, Long> retryCounts,
       int queuedStatementCount,
-      ReadStatistics storage) {}
+      @Nullable ReadStatistics storage) {}
 
   private final ControlNode control;
   private final BackupNode backup;
-  private final Storage storage;
+  private final @Nullable Storage storage;
   private final List<Gateway> gateways;
   private final List<PartitionHost> partitionHosts;
   private final List<SqlLayer.LoopEngine> engines;
@@ -54,7 +56,7 @@ public final class StatusCollector {
   StatusCollector(
       ControlNode control,
       BackupNode backup,
-      Storage storage,
+      @Nullable Storage storage,
       List<Gateway> gateways,
       List<PartitionHost> partitionHosts,
       List<SqlLayer.LoopEngine> engines) {
@@ -71,6 +73,20 @@ public final class StatusCollector {
     return control.checkReadiness();
   }
 
+  public boolean isGateway() {
+    return storage == null;
+  }
+
+  /** Thread-safe, once the node serves SQL. */
+  public int getGatewayCount() {
+    return control.getGatewayCount();
+  }
+
+  /** Thread-safe, once the node serves SQL. */
+  public long getCatalogVersion() {
+    return control.getClusterView().getSchemas().getLatestVersion();
+  }
+
   /** Called on {@code loop}. */
   public LoopStatistics collectStatistics(EventLoop loop) {
     Gateway gateway = gateways.get(loop.getIndex());
@@ -85,7 +101,7 @@ public final class StatusCollector {
         engine.monitor().copyStatistics(),
         Map.copyOf(gateway.retryCounts()),
         engine.database().getQueuedStatementCount(),
-        storage.getSession(loop).getStatistics());
+        storage == null ? null : storage.getSession(loop).getStatistics());
   }
 
   /** Asks every node. Called on {@code loop}, once the node serves SQL. */

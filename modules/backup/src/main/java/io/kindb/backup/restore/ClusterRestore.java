@@ -162,11 +162,12 @@ public record ClusterRestore(NodeRuntime runtime, Archive archive, BackupRequest
             clusterId,
             planned.revision(),
             new Topology(
-                topology.settings(),
-                topology.nextNodeId(),
-                topology.members(),
-                voters.stream().map(Assignment::of).toList(),
-                topology.clusterVersion()),
+                    topology.settings(),
+                    topology.nextNodeId(),
+                    topology.members(),
+                    voters.stream().map(Assignment::of).toList(),
+                    topology.clusterVersion())
+                .continueGatewayIds(sourceImage.topology()),
             sourceImage.catalog(),
             sourceImage.previousCatalog(),
             voters,

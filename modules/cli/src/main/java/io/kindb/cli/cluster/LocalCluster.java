@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The nodes under one directory. Node {@code i} has the data directory {@code node<i>} and the log
  * {@code node<i>.log}. The nodes outlive the process that starts them. They listen on loopback
- * only, and have no password.
+ * only, and have no password. A gateway has an index among them, and the log {@code
+ * gateway<i>.log}.
  */
 public final class LocalCluster {
   /** Makes a cluster of nodes that have just started for the first time. */
@@ -91,7 +92,7 @@ public final class LocalCluster {
     }
 
     cluster.initializer = Objects.requireNonNullElse(initializer, cluster.initializer);
-    cluster.startNodes(cluster.getNodes().stream().filter(node -> !node.isRemoved()).toList());
+    cluster.startNodes(cluster.listProcesses().stream().filter(node -> !node.isRemoved()).toList());
     return cluster;
   }
 
@@ -99,9 +100,25 @@ public final class LocalCluster {
     return definition;
   }
 
+  /** Returns the storage nodes. */
   public List<LocalNode> getNodes() {
+    return listProcesses().stream().filter(node -> !node.isGateway()).toList();
+  }
+
+  public List<LocalNode> getGateways() {
+    return listProcesses().stream().filter(LocalNode::isGateway).toList();
+  }
+
+  /** Returns the storage nodes and the gateways, by index. */
+  public List<LocalNode> listProcesses() {
     return IntStream.range(0, definition.nodeCount())
-        .mapToObj(index -> new LocalNode(directory, index, definition.basePort() + index))
+        .mapToObj(
+            index ->
+                new LocalNode(
+                    directory,
+                    index,
+                    definition.basePort() + index,
+                    definition.gatewayIndexes().contains(index)))
         .toList();
   }
 
@@ -113,14 +130,14 @@ public final class LocalCluster {
     }
     int firstIndex = definition.nodeCount();
     definition = definition.withNodeCount(firstIndex + count);
-    List<LocalNode> addedNodes = getNodes().subList(firstIndex, firstIndex + count);
+    List<LocalNode> addedNodes = listProcesses().subList(firstIndex, firstIndex + count);
     startNodes(addedNodes);
     return addedNodes;
   }
 
   /** Starts a node unless it is running, and returns when it accepts SQL. */
   public void startNode(int index) throws InterruptedException {
-    LocalNode node = getNodes().get(index);
+    LocalNode node = listProcesses().get(index);
     startNodes(List.of(node));
     if (node.isRemoved()) {
       throw new CommandException(
@@ -129,6 +146,8 @@ public final class LocalCluster {
   }
 
   public void stop() throws InterruptedException {
+    // A gateway needs the nodes to finish its transactions and to leave.
+    stopNodes(getGateways());
     stopNodes(getNodes());
   }
 
@@ -140,7 +159,7 @@ public final class LocalCluster {
     List<NodeAddress> joinAddresses = selectJoinAddresses();
     try {
       stoppedNodes.forEach(
-          node -> node.launch(definition.budget(), definition.nodeCount(), joinAddresses));
+          node -> node.launch(definition.budget(), definition.countStorageNodes(), joinAddresses));
       if (!definition.initialized()) {
         initialize(stoppedNodes);
       }
@@ -154,7 +173,7 @@ public final class LocalCluster {
   }
 
   private void initialize(List<LocalNode> launchedNodes) throws InterruptedException {
-    var nodes = new ArrayList<>(getNodes());
+    var nodes = new ArrayList<>(listProcesses());
     // During its exec, a process has no arguments, so only its launcher can identify it.
     launchedNodes.forEach(node -> nodes.set(node.getIndex(), node));
     for (LocalNode node : nodes) {
@@ -175,7 +194,7 @@ public final class LocalCluster {
         new AdminRequest.Initialize(
             definition.partitionCount(),
             ClusterSettings.DEFAULT.replicaCount(),
-            definition.nodeCount()));
+            definition.countStorageNodes()));
   }
 
   private List<NodeAddress> selectJoinAddresses() {

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -30,38 +31,48 @@ public final class LocalNode {
   private static final int REPORTED_LOG_LINE_COUNT = 10;
 
   private final int index;
+  private final boolean isGateway;
   private final NodeAddress address;
   private final Path dataDirectory;
   private final Path logFile;
   private final Path pidFile;
   private @Nullable Process launchedProcess;
 
-  LocalNode(Path clusterDirectory, int index, int port) {
+  LocalNode(Path clusterDirectory, int index, int port, boolean isGateway) {
+    this.isGateway = isGateway;
+    String name = (isGateway ? "gateway" : "node") + index;
     this.index = index;
     this.address = new NodeAddress(LOOPBACK.getHostAddress(), port);
-    this.dataDirectory = clusterDirectory.resolve("node" + index);
-    this.logFile = clusterDirectory.resolve("node" + index + ".log");
-    this.pidFile = clusterDirectory.resolve("node" + index + ".pid");
+    this.dataDirectory = clusterDirectory.resolve(name);
+    this.logFile = clusterDirectory.resolve(name + ".log");
+    this.pidFile = clusterDirectory.resolve(name + ".pid");
   }
 
   public int getIndex() {
     return index;
   }
 
-  /** Returns the id by which the cluster knows the node, if it has joined. */
+  public boolean isGateway() {
+    return isGateway;
+  }
+
+  /** Returns the id by which the cluster knows a storage node, if it has joined. */
   public Optional<Integer> findNodeId() {
     return NodeProcess.findNodeId(dataDirectory);
   }
 
   /** Names the node in a message. A bare number always means the node id. */
   public String formatName() {
-    return findNodeId().map(id -> "node " + id).orElse("the node") + " on " + address;
+    return findNodeId().map(id -> "node " + id).orElse(isGateway ? "the gateway" : "the node")
+        + " on "
+        + address;
   }
 
   public NodeAddress getAddress() {
     return address;
   }
 
+  /** That of a gateway has only nameless temporary files. */
   public Path getDataDirectory() {
     return dataDirectory;
   }
@@ -112,37 +123,48 @@ public final class LocalNode {
   }
 
   void launch(ResourceBudget budget, int nodeCount, List<NodeAddress> joinAddresses) {
-    List<Integer> cpus =
-        ThreadPlacement.selectDefault(
-                CpuAffinity.listAvailableCpus(), budget.loopCount(), index, nodeCount)
-            .listCpus();
-    List<String> arguments =
+    var arguments =
+        new ArrayList<>(
+            isGateway
+                ? List.of("gateway", "--temp-dir", dataDirectory.toString())
+                : listStorageArguments(budget, nodeCount));
+    arguments.addAll(
         List.of(
-            "node",
-            "--data-dir",
-            dataDirectory.toString(),
             "--port",
             Integer.toString(address.port()),
             "--memory",
             (budget.memoryBytes() >> 20) + "M",
             "--loops",
             Integer.toString(budget.loopCount()),
-            // A warm-up would take the processors of the other nodes, and ports outside their
-            // range.
-            "--warm-up",
-            "0",
-            "--cpus",
-            cpus.isEmpty()
-                ? "none"
-                : cpus.stream().map(String::valueOf).collect(Collectors.joining(",")),
             "--join",
-            joinAddresses.stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
+            joinAddresses.stream().map(NodeAddress::toString).collect(Collectors.joining(","))));
     try {
+      if (isGateway) {
+        Files.createDirectories(dataDirectory);
+      }
       launchedProcess = NodeLauncher.launch(budget, arguments, logFile);
       Files.writeString(pidFile, launchedProcess.pid() + "\n");
     } catch (IOException exception) {
       throw new CommandException("cannot start %s: %s", formatName(), exception);
     }
+  }
+
+  private List<String> listStorageArguments(ResourceBudget budget, int nodeCount) {
+    List<Integer> cpus =
+        ThreadPlacement.selectDefault(
+                CpuAffinity.listAvailableCpus(), budget.loopCount(), index, nodeCount)
+            .listCpus();
+    // A warm-up would take the processors of the other nodes, and ports outside their range.
+    return List.of(
+        "node",
+        "--data-dir",
+        dataDirectory.toString(),
+        "--warm-up",
+        "0",
+        "--cpus",
+        cpus.isEmpty()
+            ? "none"
+            : cpus.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   void waitUntilListening() throws InterruptedException {

@@ -84,7 +84,7 @@ final class TableCopier {
         control
             .session()
             .queryRows(
-                "SELECT address FROM kindb.nodes WHERE state <> 'dead'",
+                "SELECT address FROM kindb.nodes WHERE NOT gateway",
                 row -> new TargetNode(row.getString(1)));
   }
 

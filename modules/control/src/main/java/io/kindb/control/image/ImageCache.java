@@ -5,7 +5,6 @@ import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * lag: the fences refuse an old catalog, and partitions redirect requests. Owned by loop 0.
  */
 final class ImageCache {
-  private static final int MAX_PEER_ADDRESS_COUNT = 8;
 
   /** Limits the writes during a burst of changes. The first change is written at once. */
   private static final long WRITE_INTERVAL_MILLIS = 1_000;
@@ -47,7 +45,7 @@ final class ImageCache {
 
   /** Writes {@code image} now. No other write may be in progress. */
   Promise<Unit> writeImage(ClusterImage image) {
-    PeerList peers = selectPeers(image.topology());
+    PeerList peers = new PeerList(image.topology().selectPeerAddresses());
     boolean peersChanged = !peers.equals(writtenPeers);
     writtenPeers = peers;
     return loop.executeBlocking(
@@ -84,17 +82,5 @@ final class ImageCache {
     if (writing) {
       flushImage().onValue(_ -> loop.schedule(WRITE_INTERVAL_MILLIS, this::writeNextImage));
     }
-  }
-
-  /** Metadata voters come first, because only they can recover a lost image by themselves. */
-  private static PeerList selectPeers(Topology topology) {
-    List<Integer> voterIds = topology.listMetadataNodeIds();
-    return new PeerList(
-        topology.members().values().stream()
-            .filter(member -> member.state() == Member.State.ACTIVE)
-            .sorted(Comparator.comparing(member -> !voterIds.contains(member.nodeId())))
-            .limit(MAX_PEER_ADDRESS_COUNT)
-            .map(member -> member.descriptor().address())
-            .toList());
   }
 }

@@ -59,4 +59,10 @@ public sealed interface ImageDelta {
           && clusterVersion == 0;
     }
   }
+
+  /** Removes gateways, and then admits {@code applicant}. Applying it again changes nothing. */
+  @Tag(3)
+  @Since(7)
+  record GatewayChange(List<Integer> removedIds, @Nullable NodeDescriptor applicant)
+      implements ImageDelta {}
 }

@@ -36,7 +36,10 @@ public final class ImageStore {
   private final Network network;
   private final ClusterVersion clusterVersion;
   private final SchemaRegistry schemas;
-  private final ImageCache cache;
+
+  /** Null on a gateway. */
+  private final @Nullable ImageCache cache;
+
   private final long maxHistoryBytes;
   private final ArrayDeque<ImageDelta> history = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
@@ -46,12 +49,21 @@ public final class ImageStore {
 
   /** Loads the cached image, if there is one. Blocks on the disk. */
   public ImageStore(NodeRuntime runtime, SchemaRegistry schemas) {
+    this(runtime, schemas, new ImageCache(runtime));
+  }
+
+  /** Returns the store of a gateway, which writes no file. */
+  public static ImageStore createInMemory(NodeRuntime runtime, SchemaRegistry schemas) {
+    return new ImageStore(runtime, schemas, null);
+  }
+
+  private ImageStore(NodeRuntime runtime, SchemaRegistry schemas, @Nullable ImageCache cache) {
     this.schemas = schemas;
     network = runtime.getNetwork();
     clusterVersion = runtime.getClusterVersion();
-    cache = new ImageCache(runtime);
+    this.cache = cache;
     maxHistoryBytes = runtime.getEventLoop(0).getMemoryBudget().getCacheBytes();
-    ClusterImage image = cache.readImage();
+    ClusterImage image = cache == null ? null : cache.readImage();
     if (image != null) {
       publishImage(image);
     }
@@ -59,7 +71,7 @@ public final class ImageStore {
 
   /** Returns addresses of the cluster that the node last belonged to. Blocks on the disk. */
   public List<NodeAddress> readPeerAddresses() {
-    return cache.readPeerAddresses();
+    return cache == null ? List.of() : cache.readPeerAddresses();
   }
 
   public SchemaRegistry getSchemas() {
@@ -103,8 +115,7 @@ public final class ImageStore {
 
   /** Makes the node's first image durable and only then visible. */
   public Promise<Unit> installFirstImage(ClusterImage image) {
-    return cache
-        .writeImage(image)
+    return (cache == null ? Promise.done() : cache.writeImage(image))
         .map(
             done -> {
               publishImage(image);
@@ -114,7 +125,7 @@ public final class ImageStore {
 
   /** Completes when the current image is durable. Called on loop 0. */
   public Promise<Unit> flushImage() {
-    return cache.flushImage();
+    return requireNonNull(cache).flushImage();
   }
 
   /** Applies the part of {@code update} that directly follows the current revision. */
@@ -128,16 +139,24 @@ public final class ImageStore {
     // Until the metadata leader has adopted the revisions that its log has lost, a later revision
     // can have an older catalog, or precede this node's admission.
     if (image.revision() > oldImage.revision()
-        && image.topology().nextNodeId() > network.getLocalNodeId()
+        && (cache == null || image.topology().nextNodeId() > network.getLocalNodeId())
         && image.catalog().version() >= oldImage.catalog().version()) {
       if (update instanceof ImageUpdate.Snapshot) {
         history.clear();
         historyBytes = 0;
       }
       publishImage(image);
-      cache.scheduleWrite(image);
+      if (cache != null && !changesOnlyGateways(update)) {
+        cache.scheduleWrite(image);
+      }
       listeners.forEach(Runnable::run);
     }
+  }
+
+  /** Gateways start and stop too often for every node to rewrite its file. */
+  private static boolean changesOnlyGateways(ImageUpdate update) {
+    return update instanceof ImageUpdate.Deltas(_, List<ImageDelta> deltas)
+        && deltas.stream().allMatch(ImageDelta.GatewayChange.class::isInstance);
   }
 
   /** Returns what a node at {@code revision} lacks. */
@@ -182,7 +201,12 @@ public final class ImageStore {
       catalogRevision = image.revision();
     }
     schemas.install(image.catalog(), image.previousCatalog(), topology.getPartitionCount());
-    if (previous != null && previous.image().topology().equals(topology)) {
+    publishGateways(
+        previous == null ? Gateways.NONE : previous.image().topology().getGateways(),
+        topology.getGateways());
+    if (previous != null
+        && previous.image().topology().members().equals(topology.members())
+        && previous.image().topology().assignments().equals(topology.assignments())) {
       current = new Current(image, previous.nodeIdsByGroup(), previous.fullDiskNodeIds());
       return;
     }
@@ -209,6 +233,20 @@ public final class ImageStore {
             .map(Member::nodeId)
             .collect(Collectors.toSet());
     current = new Current(image, nodeIdsByGroup, fullDiskNodeIds);
+  }
+
+  private void publishGateways(Gateways previous, Gateways gateways) {
+    if (!gateways.equals(previous)) {
+      network.removePeers(gateways::isRemoved);
+      gateways
+          .descriptorsById()
+          .forEach(
+              (nodeId, descriptor) -> {
+                if (!previous.hasGateway(nodeId, descriptor)) {
+                  network.setPeerAddress(nodeId, descriptor.address());
+                }
+              });
+    }
   }
 
   private static int[] toNodeIdArray(Assignment assignment) {

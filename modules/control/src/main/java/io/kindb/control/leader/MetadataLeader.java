@@ -4,6 +4,7 @@ import io.kindb.control.ClusterInspector;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.image.Topology;
 import io.kindb.control.job.BlockService;
 import io.kindb.control.job.CascadeGate;
 import io.kindb.control.job.JobQueue;
@@ -39,6 +40,7 @@ public final class MetadataLeader {
   private final MetadataLeadership leadership;
   private final ImageStore imageStore;
   private final TopologyManager topologyManager;
+  private final GatewayManager gatewayManager;
   private final Version1CascadeMonitor version1Cascades;
   private final JobQueue jobQueue;
   private final JobRunner jobRunner;
@@ -59,6 +61,7 @@ public final class MetadataLeader {
     random = gateway.loop().getRandom();
     topologyManager = new TopologyManager(gateway.loop(), leadership, inspector);
     version1Cascades = new Version1CascadeMonitor(gateway, leadership, topologyManager);
+    gatewayManager = new GatewayManager(gateway.loop(), leadership);
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership, imageStore, jobQueue, this::acquireDdlLock);
     blockService = new BlockService(gateway.loop(), leadership);
@@ -69,6 +72,7 @@ public final class MetadataLeader {
 
   public void start() {
     topologyManager.start();
+    gatewayManager.start();
     version1Cascades.start();
     jobRunner.start();
     blockService.start();
@@ -96,6 +100,10 @@ public final class MetadataLeader {
     return switch (request) {
       case MetadataRequest.Watch watch -> handleWatch(sourceNodeId, watch);
       case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(sourceNodeId, node);
+      case MetadataRequest.RemoveGateway(NodeDescriptor sender) ->
+          gatewayManager
+              .removeStoppedGateway(sourceNodeId, sender)
+              .map(_ -> new MetadataResponse.Done());
       case MetadataRequest.ReportMove report -> {
         topologyManager.recordMove(report.groupId(), report.moveCount());
         yield Promise.of(new MetadataResponse.Done());
@@ -189,26 +197,35 @@ public final class MetadataLeader {
 
   /** Asks the node first, because a delayed request may name a store that was removed since. */
   private Promise<MetadataResponse> admitNode(int sourceNodeId, NodeDescriptor node) {
-    if (imageStore.getTopology().nextNodeId()
-        > leadership.getState().image().topology().nextNodeId()) {
+    Topology known = imageStore.getTopology();
+    Topology logged = leadership.getState().image().topology();
+    if (known.nextNodeId() > logged.nextNodeId()
+        || known.getGateways().assignedIdCount() > logged.getGateways().assignedIdCount()) {
       // The log has lost admissions, whose ids must not be reused. The applicant repeats its
       // request.
       return Promise.of(new MetadataResponse.Rejected());
     }
     return ApplicantProbe.checkWaiting(messenger, node, sourceNodeId)
-        .then(
-            isWaiting ->
-                isWaiting
-                    ? topologyManager
-                        .admitNode(node)
-                        .map(
-                            _ ->
-                                new MetadataResponse.Update(
-                                    new ImageUpdate.Snapshot(leadership.getState().image())))
-                    : Promise.of(new MetadataResponse.Rejected()));
+        .then(isWaiting -> isWaiting ? admitWaitingNode(node) : Promise.of(false))
+        .map(
+            isAdmitted ->
+                isAdmitted
+                    ? new MetadataResponse.Update(
+                        new ImageUpdate.Snapshot(leadership.getState().image()))
+                    : new MetadataResponse.Rejected());
+  }
+
+  private Promise<Boolean> admitWaitingNode(NodeDescriptor node) {
+    return node.isGateway()
+        ? gatewayManager.admitGateway(node)
+        : topologyManager.admitNode(node).map(_ -> true);
   }
 
   private Promise<MetadataResponse> handleWatch(int nodeId, MetadataRequest.Watch watch) {
+    if (watch.sender().isGateway()) {
+      gatewayManager.recordHeartbeat(nodeId, watch.sender());
+      return answerWatch(nodeId, watch);
+    }
     topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads(), watch.hasPins());
     topologyManager.recordDiskReport(nodeId, watch.disk());
     versionCloser.recordWatch(nodeId, watch.catalogVersion());

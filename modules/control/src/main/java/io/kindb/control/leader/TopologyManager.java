@@ -164,6 +164,10 @@ final class TopologyManager {
   private static Optional<String> findDecommissionProblem(
       Topology topology, List<Integer> nodeIds) {
     for (int nodeId : nodeIds) {
+      if (topology.getGateways().descriptorsById().containsKey(nodeId)) {
+        return Optional.of(
+            "node %d is a gateway, which leaves when its process stops".formatted(nodeId));
+      }
       if (nodeId < 1 || nodeId >= topology.nextNodeId()) {
         return Optional.of("the cluster has no node " + nodeId);
       }

@@ -97,6 +97,10 @@ public final class ClusterInitializer {
     if (membership.isMember()) {
       return Promise.of(new AdminResponse.AlreadyInitialized());
     }
+    if (membership.isGateway()) {
+      return Promise.of(
+          new AdminResponse.Refused("a gateway cannot form a cluster; name a storage node"));
+    }
     return loop.sleep(DISCOVERY_DELAY_MILLIS)
         .then(
             _ -> Discovery.discoverNodes(loop.getMessenger(), membership.getDescriptor().address()))

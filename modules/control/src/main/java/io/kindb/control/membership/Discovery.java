@@ -61,7 +61,9 @@ final class Discovery {
 
   private Promise<Unit> recordResponse(MembershipResponse response) {
     if (response instanceof Waiting waiting) {
-      nodesByStoreId.put(waiting.node().storeId(), waiting);
+      if (!waiting.node().isGateway()) {
+        nodesByStoreId.put(waiting.node().storeId(), waiting);
+      }
       return probeAddresses(waiting.knownAddresses());
     }
     memberFound = true;

@@ -16,11 +16,13 @@ import io.kindb.control.metadata.MetadataStateMachine;
 import io.kindb.replication.CommittedState;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.node.ReplicationNode;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -39,6 +41,7 @@ public final class Membership {
   private static final long JOIN_TIMEOUT_MILLIS = 5_000;
   private static final long MIN_JOIN_INTERVAL_MILLIS = 100;
   private static final long MAX_JOIN_INTERVAL_MILLIS = 1_000;
+  private static final long REFUSAL_LOG_INTERVAL_MILLIS = 5_000;
   private static final int MAX_KNOWN_ADDRESS_COUNT = 4_096;
 
   /** How long a node that has lost its image asks for a current one before it recovers its own. */
@@ -62,6 +65,7 @@ public final class Membership {
   private boolean installingImage;
   private long joinIntervalMillis = MIN_JOIN_INTERVAL_MILLIS;
   private int joinAttemptCount;
+  private long nextRefusalLogMillis = Long.MIN_VALUE;
 
   /**
    * Reads the identity file. Blocks on the disk.
@@ -81,7 +85,9 @@ public final class Membership {
     peerLocator = new PeerLocator(runtime, imageStore);
     identityFile = new RecordFile<>(runtime, "control/identity", MemberIdentity.class);
     identity = identityFile.readValue();
-    isStoreUsed = imageStore.findImage() != null || ReplicationNode.isStoreUsed(runtime.getDisk());
+    isStoreUsed =
+        !options.isGateway()
+            && (imageStore.findImage() != null || ReplicationNode.isStoreUsed(runtime.getDisk()));
     if (identity == null && isStoreUsed) {
       throw new InvalidStoreException("file %s is missing".formatted(identityFile.name()));
     }
@@ -116,6 +122,8 @@ public final class Membership {
       LOGGER.warn("The cluster image is lost; waiting for admission through {}", joinAddresses);
       identityWrite.onValue(
           _ -> loop.schedule(IMAGE_RECOVERY_DELAY_MILLIS, () -> recoverImage(metadataReader)));
+    } else if (isGateway()) {
+      LOGGER.info("Waiting for admission through {}", joinAddresses);
     } else {
       LOGGER.info("Waiting for 'kindb init' or for admission through {}", joinAddresses);
     }
@@ -128,18 +136,30 @@ public final class Membership {
     peerLocator.start(getDescriptor(), joinAddresses, isConnected);
   }
 
+  /** Completes when a gateway has lost its cluster, and found another one at a join address. */
+  public Promise<Unit> getClusterReplacement() {
+    return peerLocator.getClusterReplacement();
+  }
+
   public NodeDescriptor getDescriptor() {
     return new NodeDescriptor(
         requireNonNull(identity).storeId(),
         runtime.getNetwork().getLocalAddress(),
         options.zone(),
         runtime.getEventLoops().size(),
-        runtime.getClusterVersion().getMaxSupported());
+        runtime.getClusterVersion().getMaxSupported(),
+        /* memoryBudgetBytes= */ 0,
+        options.isGateway());
   }
 
   /** Returns the highest cluster version whose support this store may ever have announced. */
   public int getMaxAnnouncedVersion() {
     return requireNonNull(identity).maxAnnouncedVersion();
+  }
+
+  /** A gateway never takes part in the forming of a cluster. */
+  boolean isGateway() {
+    return options.isGateway();
   }
 
   boolean isMember() {
@@ -216,30 +236,78 @@ public final class Membership {
   }
 
   private void sendJoin(NodeAddress address) {
-    loop.getMessenger()
-        .callAddress(
-            MembershipRequest.SERVICE,
-            address,
-            new MembershipRequest.Join(getDescriptor()),
-            JOIN_TIMEOUT_MILLIS)
+    (isGateway()
+            ? sendGatewayJoin(address)
+            : callAddress(address, new MembershipRequest.Join(getDescriptor())))
         .onComplete(
-            (response, _) -> {
+            (response, failure) -> {
               calledAddresses.remove(address);
               if (response instanceof MembershipResponse.Admitted(ClusterImage image)) {
                 installImage(image);
+              } else if (isGateway()) {
+                logRefusal(address, response, failure);
               }
             });
+  }
+
+  /** The answer to a probe has the cluster's version, in which a gateway may be unknown. */
+  private Promise<MembershipResponse> sendGatewayJoin(NodeAddress address) {
+    return callAddress(address, new MembershipRequest.Probe())
+        .then(
+            response ->
+                response instanceof MembershipResponse.InCluster && areGatewaysActive()
+                    ? callAddress(address, new MembershipRequest.Join(getDescriptor()))
+                    : Promise.of(response));
+  }
+
+  private Promise<MembershipResponse> callAddress(NodeAddress address, MembershipRequest request) {
+    return loop.getMessenger()
+        .callAddress(MembershipRequest.SERVICE, address, request, JOIN_TIMEOUT_MILLIS);
+  }
+
+  private boolean areGatewaysActive() {
+    return runtime.getClusterVersion().isActive(ClusterFeature.GATEWAYS);
+  }
+
+  private void logRefusal(
+      NodeAddress address,
+      @Nullable MembershipResponse response,
+      @Nullable RuntimeException failure) {
+    if (isMember() || loop.getMonotonicMillis() < nextRefusalLogMillis) {
+      return;
+    }
+    nextRefusalLogMillis = loop.getMonotonicMillis() + REFUSAL_LOG_INTERVAL_MILLIS;
+    String reason =
+        switch (response) {
+          case null -> String.valueOf(requireNonNull(failure).getMessage());
+          case MembershipResponse.Waiting _ -> "that node belongs to no cluster; see 'kindb init'";
+          default ->
+              areGatewaysActive()
+                  ? "the metadata group has no leader, or that leader cannot reach this gateway at "
+                      + runtime.getNetwork().getLocalAddress()
+                  : "gateways need release 0.6.0 or later on every node";
+        };
+    LOGGER.warn("Not admitted through {}: {}", address, reason);
   }
 
   private Promise<MembershipResponse> handleRequest(int sourceNodeId, MembershipRequest request) {
     if (request instanceof MembershipRequest.ForwardProbe(NodeAddress address)) {
       return ApplicantProbe.sendProbe(loop.getMessenger(), address);
     }
+    ClusterImage image = imageStore.findImage();
+    if (request instanceof MembershipRequest.GetImage && image != null) {
+      return Promise.of(new MembershipResponse.Admitted(image));
+    }
     if (isMember()) {
-      return request instanceof MembershipRequest.Join(NodeDescriptor node)
-              && imageStore.findImage() != null
+      return request instanceof MembershipRequest.Join(NodeDescriptor node) && image != null
           ? admitNode(sourceNodeId, node)
           : Promise.of(new MembershipResponse.InCluster());
+    }
+    if (isGateway()) {
+      return request instanceof MembershipRequest.Probe && areGatewaysActive()
+          ? Promise.of(new MembershipResponse.Waiting(getDescriptor(), List.of(), null))
+          : Promise.failed(
+              new UnreachableException("the node is a gateway that has not joined a cluster"));
     }
     if (isStoreUsed && request instanceof MembershipRequest.Reserve) {
       return Promise.of(new MembershipResponse.InCluster());

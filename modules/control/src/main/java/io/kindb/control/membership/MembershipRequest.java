@@ -38,4 +38,9 @@ public sealed interface MembershipRequest {
   @Tag(4)
   @Since(4)
   record ForwardProbe(NodeAddress address) implements MembershipRequest {}
+
+  /** Yields {@code Admitted} with the receiver's image, which need not name the sender. */
+  @Tag(5)
+  @Since(7)
+  record GetImage() implements MembershipRequest {}
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link MembershipRequest}. */
 public sealed interface MembershipResponse {
-  /** {@code image} names the sender's store. */
+  /** In answer to {@code Join}, {@code image} names the sender. */
   @Tag(1)
   record Admitted(ClusterImage image) implements MembershipResponse {}
 

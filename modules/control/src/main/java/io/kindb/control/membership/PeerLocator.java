@@ -9,6 +9,8 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A member that does not reach the metadata leader repeats its {@code Join}. The receiver and
  * the metadata voters learn the sender's address from it, and the sender gets the receiver's image.
- * A receiver that has discarded its store names the other nodes that have called it.
+ * A receiver that has discarded its store names the other nodes that have called it. A gateway only
+ * asks for the image, since it keeps its address.
  */
 final class PeerLocator {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLocator.class);
@@ -47,6 +50,7 @@ final class PeerLocator {
   private final EventLoop loop;
   private final Network network;
   private final ImageStore imageStore;
+  private final Promise<Unit> clusterReplacement = new Promise<>();
   private long pauseEndMillis;
   private int callCount;
 
@@ -54,6 +58,10 @@ final class PeerLocator {
     loop = runtime.getEventLoop(0);
     network = runtime.getNetwork();
     this.imageStore = imageStore;
+  }
+
+  Promise<Unit> getClusterReplacement() {
+    return clusterReplacement;
   }
 
   /** Calls {@code addresses} in turn whenever {@code isConnected} is false. */
@@ -112,7 +120,11 @@ final class PeerLocator {
   }
 
   private void sendJoin(NodeAddress address, Search search) {
-    var request = new MembershipRequest.Join(search.descriptor);
+    boolean isGateway = search.descriptor.isGateway();
+    MembershipRequest request =
+        isGateway
+            ? new MembershipRequest.GetImage()
+            : new MembershipRequest.Join(search.descriptor);
     loop.getMessenger()
         .callAddress(MembershipRequest.SERVICE, address, request, CALL_TIMEOUT_MILLIS)
         .onComplete(
@@ -121,6 +133,8 @@ final class PeerLocator {
                   && image.clusterId() == imageStore.getImage().clusterId()) {
                 imageStore.applyUpdate(new ImageUpdate.Snapshot(image));
                 pauseCalls();
+              } else if (response instanceof MembershipResponse.Admitted && isGateway) {
+                clusterReplacement.complete(Unit.VALUE);
               } else if (response instanceof MembershipResponse.Waiting waiting) {
                 search.addAddresses(waiting.knownAddresses());
               }
@@ -128,7 +142,7 @@ final class PeerLocator {
   }
 
   private void pauseCalls() {
-    int memberCount = imageStore.getTopology().members().size();
+    int memberCount = imageStore.getTopology().listSqlNodeIds().size();
     pauseEndMillis =
         loop.getMonotonicMillis() + PAUSE_MILLIS + PAUSE_MILLIS_PER_MEMBER * memberCount;
   }

@@ -9,6 +9,7 @@ import io.kindb.control.image.Topology;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
@@ -68,6 +69,11 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+  public List<Integer> listSqlNodeIds() {
+    return store.getTopology().listSqlNodeIds();
+  }
+
+  @Override
   public Promise<SchemaChangeOwner> fetchSchemaChangeOwner(
       EventLoop callerLoop, boolean revokesStartToken) {
     return new MetadataClient(callerLoop, this).fetchJobOwner(revokesStartToken);
@@ -76,6 +82,9 @@ public final class ImageFetcher implements ClusterView {
   @Override
   public boolean isNodeDeadOrRemoved(int nodeId) {
     Topology topology = store.getTopology();
+    if (Network.isGatewayId(nodeId)) {
+      return topology.getGateways().isRemoved(nodeId);
+    }
     Member member = topology.members().get(nodeId);
     return member == null ? nodeId < topology.nextNodeId() : member.state() == Member.State.DEAD;
   }

@@ -17,6 +17,10 @@ public sealed interface MetadataCommand {
   @Tag(2)
   record ChangeTopology(ImageDelta.TopologyChange change) implements MetadataCommand {}
 
+  @Tag(50)
+  @Since(7)
+  record ChangeGateways(ImageDelta.GatewayChange change) implements MetadataCommand {}
+
   /** Publishes a job's first version, if no job is running and its base is the current version. */
   @Tag(3)
   record StartJob(JobHeader header, List<RolloutStep> steps) implements MetadataCommand {}

@@ -46,7 +46,10 @@ public sealed interface MetadataRequest {
       @Since(5) @Nullable DiskReport disk)
       implements MetadataRequest {}
 
-  /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */
+  /**
+   * Adds a gateway, or a member for a store that has none. Yields {@code Update} with the whole
+   * image.
+   */
   @Tag(2)
   record AdmitNode(NodeDescriptor node) implements MetadataRequest {}
 
@@ -168,4 +171,9 @@ public sealed interface MetadataRequest {
   @Tag(45)
   @Since(5)
   record GetEncryptionKey() implements MetadataRequest {}
+
+  /** Removes the sender, a gateway that is stopping. Yields {@code Done}. */
+  @Tag(50)
+  @Since(7)
+  record RemoveGateway(NodeDescriptor sender) implements MetadataRequest {}
 }

@@ -121,6 +121,7 @@ public record MetadataState(
               new MetadataState(image, job, recentResults, restoreCount, count, backgroundJobs),
               null);
       case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
+      case MetadataCommand.ChangeGateways(var change) -> applyDelta(change, job);
       case MetadataCommand.StartJob(JobHeader header, List<RolloutStep> steps) ->
           job == null && header.jobId() == getCatalogVersion() + 1
               ? publishStep(Job.create(header, steps, image.catalog()))

@@ -4,6 +4,7 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.ClusterSettings;
+import io.kindb.control.NodeStatus;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.Topology;
 import io.kindb.control.membership.ClusterInitializer;
@@ -98,15 +99,16 @@ record AdminService(
   private Promise<AdminResponse> collectStatus(int pendingMoveCount) {
     Topology topology = store.getTopology();
     return inspector
-        .listNodes()
+        .listNodesAndGateways()
         .map(
             nodes ->
                 new AdminResponse.Status(
                     topology.getPartitionCount(),
                     topology.settings(),
                     pendingMoveCount,
-                    nodes,
+                    nodes.stream().filter(node -> !node.isGateway()).toList(),
                     topology.getActiveVersion(),
-                    PlacementWarnings.listWarnings(topology)));
+                    PlacementWarnings.listWarnings(topology),
+                    nodes.stream().filter(NodeStatus::isGateway).toList()));
   }
 }

@@ -12,7 +12,6 @@ import io.kindb.control.PartitionLoad;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.ImageStore;
-import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
 import io.kindb.control.job.JobSubmitter;
 import io.kindb.control.leader.MetadataLeader;
@@ -28,12 +27,12 @@ import io.kindb.control.scan.ScanWorker;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.replication.CommittedState;
-import io.kindb.replication.HealthView;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -41,7 +40,6 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.transaction.RowEvaluator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -57,6 +55,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>open replication, with {@link #createStateMachine} for the metadata group;
  *   <li>{@link #start} on loop 0.
  * </ol>
+ *
+ * <p>A gateway calls {@link #startGateway} in place of the last two steps.
  */
 public final class ControlNode {
   private static final int MAX_CASCADE_WAIT_COUNT = 3;
@@ -80,6 +80,8 @@ public final class ControlNode {
   private final Promise<Unit> removal = new Promise<>();
   private @Nullable ReplicationNode replication;
   private @Nullable MetadataLeader leader;
+  private volatile @Nullable GatewayHeartbeat gatewayHeartbeat;
+  private volatile boolean isRemoved;
   private @Nullable Replica metadataReplica;
   private List<Assignment> knownAssignments = List.of();
   private IntFunction<@Nullable Long> operationRateGetter = _ -> null;
@@ -92,13 +94,18 @@ public final class ControlNode {
   public ControlNode(NodeRuntime runtime, ControlOptions options, SchemaRegistry schemas) {
     this.runtime = runtime;
     controlLoop = runtime.getEventLoop(0);
-    store = new ImageStore(runtime, schemas);
+    store =
+        options.isGateway()
+            ? ImageStore.createInMemory(runtime, schemas)
+            : new ImageStore(runtime, schemas);
     fetcher = new ImageFetcher(runtime, store);
     clients =
         runtime.getEventLoops().stream().map(loop -> new MetadataClient(loop, fetcher)).toList();
     membership = new Membership(runtime, options, store, clients.getFirst());
     initializer = new ClusterInitializer(controlLoop, membership);
     watcher = new ImageWatcher(controlLoop, store, clients.getFirst());
+    membership.getClusterReplacement().forwardTo(removal);
+    removal.onValue(_ -> isRemoved = true);
   }
 
   /**
@@ -130,9 +137,14 @@ public final class ControlNode {
     return store.getTopology().settings();
   }
 
-  /** Returns the members that this node knows of. The node must have joined. */
-  public Set<Integer> getMemberIds() {
-    return store.getTopology().members().keySet();
+  /** The node must have joined. */
+  public int getGatewayCount() {
+    return store.getTopology().getGateways().descriptorsById().size();
+  }
+
+  /** Returns addresses through which a node can join the cluster again, if this one has joined. */
+  public List<NodeAddress> selectPeerAddresses() {
+    return store.findImage() == null ? List.of() : store.getTopology().selectPeerAddresses();
   }
 
   /** Returns whether {@code nodeId} has a replica, not counting those that are moving to it. */
@@ -216,9 +228,8 @@ public final class ControlNode {
                 nodeId.fail(failure);
                 return;
               }
-              Member self =
-                  store.getTopology().findMemberByStoreId(membership.getDescriptor().storeId());
-              if (self == null) {
+              int localNodeId = store.getTopology().findNodeId(membership.getDescriptor());
+              if (localNodeId == Network.NO_NODE) {
                 removal.complete(Unit.VALUE);
                 return;
               }
@@ -231,8 +242,8 @@ public final class ControlNode {
               controlLoop
                   .getMessenger()
                   .serve(MetadataRequest.SERVICE, this::handleMetadataRequest);
-              runtime.getNetwork().setIdentity(store.getImage().clusterId(), self.nodeId());
-              nodeId.complete(self.nodeId());
+              runtime.getNetwork().setIdentity(store.getImage().clusterId(), localNodeId);
+              nodeId.complete(localNodeId);
             });
     return nodeId;
   }
@@ -273,10 +284,36 @@ public final class ControlNode {
             new ScanWorker(gateway, fetcher, evaluator, backfillBytes / gateways.size()).start();
           });
     }
+    controlGateway.complete(gateways.getFirst());
+    return startWatching();
+  }
+
+  /** Starts the duties of a gateway. Completes when it may accept clients. */
+  public Promise<Unit> startGateway() {
+    var heartbeat = new GatewayHeartbeat(controlLoop, store, watcher, membership.getDescriptor());
+    gatewayHeartbeat = heartbeat;
+    heartbeat.start();
+    return startWatching();
+  }
+
+  /** Returns whether this is a gateway that was removed, or is finding that out. Thread-safe. */
+  public boolean mayBeRemovedGateway() {
+    GatewayHeartbeat heartbeat = gatewayHeartbeat;
+    // A heartbeat that brings the removal sets isRemoved before it ends the doubt.
+    return heartbeat != null && (heartbeat.mayHaveMissedRemoval() || isRemoved);
+  }
+
+  /** Has a stopping gateway removed at once, unless no metadata leader answers. On loop 0. */
+  public Promise<Unit> leaveIfGateway() {
+    GatewayHeartbeat heartbeat = gatewayHeartbeat;
+    return heartbeat == null ? Promise.done() : heartbeat.leaveCluster();
+  }
+
+  private Promise<Unit> startWatching() {
+    int nodeId = runtime.getNetwork().getLocalNodeId();
     controlLoop.getMessenger().serve(NodeReport.SERVICE, (_, request) -> collectReport(request));
     membership.startPeerSearch(this::isImageFresh);
     store.addListener(() -> handleImageChange(nodeId));
-    controlGateway.complete(gateways.getFirst());
     var ready = new Promise<Unit>();
     watcher.start(membership.getDescriptor(), replication).forwardTo(ready);
     controlLoop.sleep(FIRST_UPDATE_TIMEOUT_MILLIS).forwardTo(ready);
@@ -306,14 +343,24 @@ public final class ControlNode {
 
   /** Yields whether clients should use the started node. Called on loop 0. */
   public Promise<Boolean> checkReadiness() {
-    HealthView health = requireNonNull(replication).getHost(controlLoop).getHealthView();
+    ReplicationNode opened = replication;
     return collectReport(new NodeReport.Request(/* includePartitions= */ false))
         .map(
             report ->
-                !report.isIsolated() && !report.isRejoining() && !health.shouldDivertClients());
+                !report.isIsolated()
+                    && !report.isRejoining()
+                    && (opened == null
+                        || !opened.getHost(controlLoop).getHealthView().shouldDivertClients()));
   }
 
   private Promise<NodeReport> collectReport(NodeReport.Request request) {
+    GatewayHeartbeat heartbeat = gatewayHeartbeat;
+    if (heartbeat != null) {
+      return (isImageFresh() ? Promise.of(true) : heartbeat.reachesStorageNode())
+          .map(
+              isConnected ->
+                  NodeReport.describeGateway(store.getSchemas().getLatestVersion(), !isConnected));
+    }
     ReplicationNode opened = requireNonNull(replication);
     return NodeReport.collectReport(runtime, opened, store.getSchemas(), isImageFresh(), request)
         .then(report -> report.collectLoads(runtime, opened, operationRateGetter));
@@ -332,7 +379,7 @@ public final class ControlNode {
 
   private void handleImageChange(int nodeId) {
     Topology topology = store.getTopology();
-    if (!topology.members().containsKey(nodeId)) {
+    if (topology.findNodeId(membership.getDescriptor()) != nodeId) {
       removal.complete(Unit.VALUE);
     } else if (!topology.assignments().equals(knownAssignments)) {
       knownAssignments = topology.assignments();

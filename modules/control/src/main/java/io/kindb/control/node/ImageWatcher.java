@@ -1,5 +1,7 @@
 package io.kindb.control.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.Member;
@@ -13,6 +15,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one {@code Watch} request open at the metadata leader. It delivers each revision as soon as
@@ -44,11 +47,16 @@ final class ImageWatcher {
     return decommission;
   }
 
-  /** Starts watching. The result completes when the leader has first answered. */
-  Promise<Unit> start(NodeDescriptor descriptor, ReplicationNode replication) {
-    // A bulk load can use up the reserve before the open request ends.
-    replication.setDiskStateListener(
-        () -> client.sendOnce(createWatch(descriptor, replication, /* awaitChange= */ false)));
+  /**
+   * Starts watching. The result completes when the leader has first answered. A gateway has no
+   * {@code replication}.
+   */
+  Promise<Unit> start(NodeDescriptor descriptor, @Nullable ReplicationNode replication) {
+    if (replication != null) {
+      // A bulk load can use up the reserve before the open request ends.
+      replication.setDiskStateListener(
+          () -> client.sendOnce(createWatch(descriptor, replication, /* awaitChange= */ false)));
+    }
     Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
     return firstUpdate;
   }
@@ -58,14 +66,16 @@ final class ImageWatcher {
     return nowMillis < freshUntilMillis;
   }
 
-  private Promise<Boolean> watchOnce(NodeDescriptor identity, ReplicationNode replication) {
+  private Promise<Boolean> watchOnce(
+      NodeDescriptor identity, @Nullable ReplicationNode replication) {
     long startMillis = loop.getMonotonicMillis();
     return client
         .sendOnce(createWatch(identity, replication, connected))
         .then(
             response -> {
               if (response.orElse(null) instanceof MetadataResponse.Done) {
-                return loop.executeBlocking(replication::recordRestoreReport).map(_ -> true);
+                return loop.executeBlocking(requireNonNull(replication)::recordRestoreReport)
+                    .map(_ -> true);
               }
               connected = response.isPresent();
               if (response.orElse(null) instanceof MetadataResponse.Update(ImageUpdate update)) {
@@ -77,8 +87,8 @@ final class ImageWatcher {
             });
   }
 
-  private MetadataRequest.Watch createWatch(
-      NodeDescriptor identity, ReplicationNode replication, boolean awaitChange) {
+  MetadataRequest.Watch createWatch(
+      NodeDescriptor identity, @Nullable ReplicationNode replication, boolean awaitChange) {
     NodeDescriptor descriptor =
         identity.withMemoryBudget(loop.getMemoryBudget().getCapacityBytes());
     return new MetadataRequest.Watch(
@@ -88,8 +98,8 @@ final class ImageWatcher {
         servesReads(identity),
         awaitsPinRelease(),
         store.getImage().catalog().version(),
-        replication.hasUnreportedRestore(),
-        replication.getDiskReport());
+        replication != null && replication.hasUnreportedRestore(),
+        replication == null ? null : replication.getDiskReport());
   }
 
   private boolean servesReads(NodeDescriptor identity) {

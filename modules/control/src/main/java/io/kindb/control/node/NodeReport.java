@@ -44,6 +44,18 @@ record NodeReport(
 
   record Request(boolean includePartitions) {}
 
+  static NodeReport describeGateway(long catalogVersion, boolean isIsolated) {
+    return new NodeReport(
+        catalogVersion,
+        0,
+        0,
+        List.of(),
+        isIsolated ? List.of(ISOLATION_PROBLEM) : List.of(),
+        List.of(),
+        null,
+        List.of());
+  }
+
   boolean isIsolated() {
     return problems.contains(ISOLATION_PROBLEM);
   }

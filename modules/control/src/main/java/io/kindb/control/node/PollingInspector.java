@@ -1,5 +1,7 @@
 package io.kindb.control.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.NodeStatus;
@@ -8,6 +10,7 @@ import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.Member;
+import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
@@ -17,11 +20,11 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,18 +48,29 @@ final class PollingInspector implements ClusterInspector {
   @Override
   public Promise<List<NodeStatus>> listNodes() {
     Topology topology = store.getTopology();
-    return collectReports(topology, false)
+    return describeNodes(topology, topology.members().keySet());
+  }
+
+  @Override
+  public Promise<List<NodeStatus>> listNodesAndGateways() {
+    Topology topology = store.getTopology();
+    return describeNodes(topology, topology.listSqlNodeIds());
+  }
+
+  private Promise<List<NodeStatus>> describeNodes(Topology topology, Collection<Integer> nodeIds) {
+    return collectReports(nodeIds, false)
         .map(
             reports ->
-                topology.members().values().stream()
-                    .map(member -> describeNode(topology, member, reports.get(member.nodeId())))
+                nodeIds.stream()
+                    .map(nodeId -> describeNode(topology, nodeId, reports.get(nodeId)))
                     .toList());
   }
 
   @Override
   public Promise<List<PartitionStatus>> listPartitions() {
     Topology topology = store.getTopology();
-    return collectReports(topology, true).map(reports -> describePartitions(topology, reports));
+    return collectReports(topology.members().keySet(), true)
+        .map(reports -> describePartitions(topology, reports));
   }
 
   @Override
@@ -86,9 +100,9 @@ final class PollingInspector implements ClusterInspector {
 
   /** Yields the reports of the nodes that answered, by node id. */
   private Promise<NavigableMap<Integer, NodeReport>> collectReports(
-      Topology topology, boolean includePartitions) {
+      Collection<Integer> nodeIds, boolean includePartitions) {
     NavigableMap<Integer, NodeReport> reports = new TreeMap<>();
-    Set<Integer> nodeIds = topology.members().keySet();
+
     return Parallel.forEach(
             nodeIds,
             nodeIds.size(),
@@ -110,7 +124,12 @@ final class PollingInspector implements ClusterInspector {
   }
 
   private static NodeStatus describeNode(
-      Topology topology, Member member, @Nullable NodeReport report) {
+      Topology topology, int nodeId, @Nullable NodeReport report) {
+    NodeDescriptor gateway = topology.getGateways().descriptorsById().get(nodeId);
+    Member member =
+        gateway == null
+            ? requireNonNull(topology.members().get(nodeId))
+            : new Member(nodeId, gateway, Member.State.ACTIVE);
     String state =
         member.state() == Member.State.LEAVING
             ? "decommissioning"

@@ -733,7 +733,7 @@ class LostBackfillTest {
 
   /** Decommissions the stopped node, and returns it. */
   private static TestNode abandonStoppedNode(TestCluster cluster) {
-    var nodeIds = new TreeSet<>(cluster.nodes.getFirst().control.getMemberIds());
+    var nodeIds = new TreeSet<>(cluster.nodes.getFirst().control.getClusterView().getMemberIds());
     cluster.listServingNodes().forEach(node -> nodeIds.remove(node.getNodeId()));
     cluster.administer(new AdminRequest.Decommission(nodeIds.first()));
     cluster.simulation.runFor(15_000);

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The node's identity and its peers' addresses, and the rule for admitting a connection. */
@@ -65,6 +67,16 @@ public final class AddressBook implements Network {
   public void setPeerAddress(int nodeId, NodeAddress address) {
     assignedAddressesByNodeId.put(nodeId, address);
     addressesByNodeId.put(nodeId, address);
+  }
+
+  @Override
+  public void removePeers(IntPredicate isRemoved) {
+    Stream.of(
+            addressesByNodeId.keySet(),
+            assignedAddressesByNodeId.keySet(),
+            announcedAddressesByNodeId.keySet(),
+            bulkSenderIds)
+        .forEach(nodeIds -> nodeIds.removeIf(isRemoved::test));
   }
 
   /**
@@ -122,12 +134,20 @@ public final class AddressBook implements Network {
     if (hello.destinationNodeId() == NO_NODE) {
       return hello.sourceNodeId() == NO_NODE;
     }
-    if (!isDestination(hello)) {
+    if (!isDestination(hello) || isFormerGateway(hello)) {
       return false;
     }
     announcedAddressesByNodeId.put(hello.sourceNodeId(), hello.sourceAddress());
     addressesByNodeId.put(hello.sourceNodeId(), hello.sourceAddress());
     return true;
+  }
+
+  /** A gateway never changes its address, so one at another address had the id before its reuse. */
+  private boolean isFormerGateway(Hello hello) {
+    NodeAddress address = assignedAddressesByNodeId.get(hello.sourceNodeId());
+    return Network.isGatewayId(hello.sourceNodeId())
+        && address != null
+        && !address.equals(hello.sourceAddress());
   }
 
   public boolean isDestination(Hello hello) {
@@ -139,10 +159,10 @@ public final class AddressBook implements Network {
     return getLocalNodeId() == NO_NODE ? null : addressesByNodeId.get(nodeId);
   }
 
-  /** Returns the ids of all other nodes with a known address, in ascending order. */
+  /** Returns the ids of all other storage nodes with a known address, in ascending order. */
   List<Integer> listPeerNodeIds() {
     return addressesByNodeId.keySet().stream()
-        .filter(nodeId -> nodeId != getLocalNodeId())
+        .filter(nodeId -> nodeId != getLocalNodeId() && !Network.isGatewayId(nodeId))
         .sorted()
         .toList();
   }

@@ -110,10 +110,12 @@ final class CallRoutes {
       if ((isSilent || route.relayNodeId != NO_NODE) && nowMillis >= route.nextCheckMillis) {
         checkRoute(route);
         break;
-      } else if (route.awaitsResponse || route.relayNodeId != NO_NODE) {
+      } else if (route.awaitsResponse
+          || route.relayNodeId != NO_NODE
+          || nowMillis < route.nextCheckMillis) {
         watchedRoutes.add(route);
       } else {
-        route.isQueued = false;
+        routesByNodeId.remove(route.nodeId);
       }
     }
     scheduleTick();

@@ -141,8 +141,9 @@ final class ConnectionPool {
     if (address != null && !connection.isAccepted()) {
       messenger.getContext().getNetwork().switchPeerAddress(nodeId, address);
     }
-    reconnectTimesMillis.put(
-        nodeId, messenger.getLoop().getMonotonicMillis() + RECONNECT_DELAY_MILLIS);
+    long nowMillis = messenger.getLoop().getMonotonicMillis();
+    reconnectTimesMillis.values().removeIf((long timeMillis) -> timeMillis <= nowMillis);
+    reconnectTimesMillis.put(nodeId, nowMillis + RECONNECT_DELAY_MILLIS);
     return true;
   }
 

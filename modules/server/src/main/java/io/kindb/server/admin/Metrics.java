@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** One scrape. A metric whose source does not answer is left out, and never reported as 0. */
 final class Metrics {
@@ -37,8 +38,13 @@ final class Metrics {
   private Metrics() {}
 
   static byte[] formatMetrics(StatusSource source) throws IOException {
-    source.startBackupQuery();
     var metrics = new Metrics();
+    // Gateways are many, so their scrapes ask no other node.
+    if (!source.isGateway()) {
+      source.startBackupQuery();
+    }
+    metrics.addGauge(
+        "kindb_gateway", "1 on a gateway, and 0 on a storage node.", source.isGateway() ? 1 : 0);
     metrics.addGauge("kindb_ready", "1 if the node accepts SQL.", source.isReady() ? 1 : 0);
     metrics.addGauge(
         "kindb_sql_connections", "Open client connections.", source.getConnectionCount());
@@ -46,10 +52,22 @@ final class Metrics {
     metrics.addGovernorMetrics(source.getHeapGovernor());
     metrics.addMemoryMetrics(source.getMemoryBudget());
     source.collectStatistics().ifPresent(metrics::addLoopMetrics);
-    source
-        .collectClusterState()
-        .ifPresent(state -> metrics.addClusterMetrics(state, source.getNodeId()));
-    source.fetchBackupStatus().ifPresent(metrics::addBackupMetrics);
+    if (source.isReady()) {
+      metrics.addGauge(
+          "kindb_catalog_version",
+          "This node's catalog version.",
+          (double) source.getCatalogVersion());
+      metrics.addGauge(
+          "kindb_cluster_gateways",
+          "The gateways that the cluster lists.",
+          source.getGatewayCount());
+    }
+    if (!source.isGateway()) {
+      source
+          .collectClusterState()
+          .ifPresent(state -> metrics.addClusterMetrics(state, source.getNodeId()));
+      source.fetchBackupStatus().ifPresent(metrics::addBackupMetrics);
+    }
     var output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, metrics.snapshots.build());
     return output.toByteArray();
@@ -133,7 +151,7 @@ final class Metrics {
         "kindb_fence_refusals",
         "Requests that this node's partitions have refused for their catalog version.",
         sumValues(loops, LoopStatistics::fenceRefusalCount));
-    addStorageMetrics(loops.stream().map(LoopStatistics::storage).toList());
+    addStorageMetrics(loops.stream().flatMap(loop -> Stream.ofNullable(loop.storage())).toList());
     List<Long> agesMillis =
         loops.stream().flatMap(loop -> loop.cascadeAgesMillis().stream()).toList();
     addGauge(
@@ -202,10 +220,7 @@ final class Metrics {
   }
 
   private void addClusterMetrics(ClusterState state, int localNodeId) {
-    addGauge(
-        "kindb_catalog_version",
-        "This node's catalog version.",
-        (double) state.catalog().version());
+
     for (NodeStatus node : state.nodes()) {
       if (node.nodeId() == localNodeId) {
         addGauge("kindb_replicas", "Partition replicas on this node.", node.replicaCount());

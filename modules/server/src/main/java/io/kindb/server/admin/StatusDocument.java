@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 record StatusDocument(
     int format,
     int nodeId,
+    int gatewayCount,
     long catalogVersion,
     List<NodeStatus> nodes,
     List<PartitionStatus> partitions,
@@ -68,6 +69,7 @@ record StatusDocument(
     return new StatusDocument(
         FORMAT,
         source.getNodeId(),
+        source.getGatewayCount(),
         state.catalog().version(),
         state.nodes(),
         state.partitions(),

@@ -140,6 +140,18 @@ public final class StatusSource {
             .orElse(false);
   }
 
+  boolean isGateway() {
+    return collector.isGateway();
+  }
+
+  int getGatewayCount() {
+    return collector.getGatewayCount();
+  }
+
+  long getCatalogVersion() {
+    return collector.getCatalogVersion();
+  }
+
   int getNodeId() {
     return runtime.getNetwork().getLocalNodeId();
   }

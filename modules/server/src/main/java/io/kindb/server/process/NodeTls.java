@@ -38,6 +38,14 @@ public final class NodeTls {
     return hasOperatorCertificate;
   }
 
+  /** As {@link #loadContext}, for a gateway, whose generated certificate is only in memory. */
+  synchronized @Nullable SslContext createContext(String advertisedHost) {
+    if (context == null && mode != Mode.OFF) {
+      context = SelfSignedCertificate.generate(advertisedHost).createContext();
+    }
+    return context;
+  }
+
   /**
    * Returns null if TLS is off. Without the operator's certificate, the first call loads or
    * generates one in {@code dataDirectory}, whose lock the caller holds.

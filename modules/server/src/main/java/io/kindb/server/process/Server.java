@@ -1,5 +1,7 @@
 package io.kindb.server.process;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.backup.store.AbortableStores;
 import io.kindb.backup.store.ObjectStores;
 import io.kindb.catalog.SqlException;
@@ -12,6 +14,7 @@ import io.kindb.replication.NodePhase;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.ConnectionLimits;
@@ -20,6 +23,7 @@ import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.runtime.netty.NettyRuntime;
 import io.kindb.runtime.netty.PeerSecurity;
 import io.kindb.runtime.netty.RuntimeOptions;
+import io.kindb.runtime.netty.TemporaryDisk;
 import io.kindb.server.Node;
 import io.kindb.server.NodeOptions;
 import io.kindb.server.admin.AdminServer;
@@ -44,6 +48,7 @@ import org.slf4j.LoggerFactory;
 final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
+  private static final long TERMINATION_TIMEOUT_MILLIS = 500;
 
   /** Peers that have served for this long have compiled their code, whenever they started. */
   private static final long MAX_START_AGE_MILLIS = 60_000;
@@ -52,9 +57,9 @@ final class Server implements AutoCloseable {
   private static final long DECOMMISSION_DRAIN_DELAY_MILLIS = 10_000;
 
   private final ServerOptions options;
-  private final DataDirectory directory;
+  private final @Nullable DataDirectory directory;
   private final @Nullable SslContext tlsContext;
-  private final RocksStorage storage;
+  private final @Nullable RocksStorage storage;
   private final NettyRuntime runtime;
   private final Node node;
   private final HeapMonitor heapMonitor;
@@ -70,14 +75,24 @@ final class Server implements AutoCloseable {
   private volatile boolean draining;
   private volatile boolean drained;
 
-  /** Opens the store. Nothing runs until {@link #start}. */
-  Server(ServerOptions options, DataDirectory directory, Consumer<Throwable> fatalErrorHandler) {
+  /**
+   * Opens the store, unless {@code directory} is null, as on a gateway. Nothing runs until {@link
+   * #start}.
+   */
+  Server(
+      ServerOptions options,
+      @Nullable DataDirectory directory,
+      Consumer<Throwable> fatalErrorHandler) {
     this.options = options;
     this.directory = directory;
-    tlsContext =
-        options.tls().loadContext(options.dataDirectory(), options.advertisedAddress().host());
-    ReplicationNode.checkStorage(
-        directory.getDisk(), key -> RocksStorage.readValue(directory.getStoragePath(), key));
+    if (directory == null) {
+      tlsContext = options.tls().createContext(options.advertisedAddress().host());
+    } else {
+      tlsContext =
+          options.tls().loadContext(options.dataDirectory(), options.advertisedAddress().host());
+      ReplicationNode.checkStorage(
+          directory.getDisk(), key -> RocksStorage.readValue(directory.getStoragePath(), key));
+    }
     ResourceBudget budget = options.budget();
     var runtimeOptions =
         new RuntimeOptions(
@@ -90,20 +105,27 @@ final class Server implements AutoCloseable {
             budget.getBufferHeapBytes(),
             budget.getSendBufferLimitBytes(),
             fatalErrorHandler);
-    runtime = new NettyRuntime(runtimeOptions, directory.getDisk());
+    runtime =
+        new NettyRuntime(
+            runtimeOptions,
+            directory == null ? new TemporaryDisk(options.dataDirectory()) : directory.getDisk());
     try {
       storage =
-          RocksStorage.open(
-              directory.getStoragePath(),
-              budget.getStorageBytes(),
-              budget.loopCount(),
-              connectionLimits.getMaxStorageFileCount());
+          directory == null
+              ? null
+              : RocksStorage.open(
+                  directory.getStoragePath(),
+                  budget.getStorageBytes(),
+                  budget.loopCount(),
+                  connectionLimits.getMaxStorageFileCount());
     } catch (RuntimeException exception) {
       runtime.close();
       throw exception;
     }
     try {
-      var _ = storage.startPrefetch(budget.getPrefetchBytes());
+      if (storage != null) {
+        var _ = storage.startPrefetch(budget.getPrefetchBytes());
+      }
       node =
           new Node(
               runtime,
@@ -116,7 +138,7 @@ final class Server implements AutoCloseable {
                   backupStores));
     } catch (RuntimeException exception) {
       runtime.close();
-      storage.close();
+      closeStorage();
       throw exception;
     }
     node.getExit().onValue(exit::complete);
@@ -217,7 +239,23 @@ final class Server implements AutoCloseable {
     var pinReleases = LoopFutures.startOperation(runtime.getEventLoop(0), node::awaitPinReleases);
     LoopFutures.startOperation(runtime.getEventLoop(0), node::awaitAdvisoryLockErasures).join();
     pinReleases.join();
+    LoopFutures.startOperation(runtime.getEventLoop(0), node::leaveIfGateway).join();
     drained = true;
+  }
+
+  /** Ends the sessions of a gateway that was removed, whose locks others may have taken. */
+  void terminateSessions() {
+    acceptingSessions = false;
+    requireNonNull(sqlServer)
+        .terminateSessions(
+            new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "terminating connection because the cluster has removed this gateway"),
+            TERMINATION_TIMEOUT_MILLIS);
+  }
+
+  List<NodeAddress> selectPeerAddresses() {
+    return node.selectPeerAddresses();
   }
 
   @Override
@@ -232,7 +270,13 @@ final class Server implements AutoCloseable {
     backupStores.close();
     runtime.close();
     node.close();
-    storage.close();
+    closeStorage();
+  }
+
+  private void closeStorage() {
+    if (storage != null) {
+      storage.close();
+    }
   }
 
   private PgServer listenForClients() {
@@ -242,7 +286,8 @@ final class Server implements AutoCloseable {
             connectionLimits.getMaxSessionCount(),
             runtime.getMemoryBudget(),
             tlsContext,
-            options.tls().isRequiredOfClients());
+            options.tls().isRequiredOfClients(),
+            node::mayBeRemovedGateway);
     sqlServer =
         new PgServer(
             runtime.getEventLoopGroup(),
@@ -297,12 +342,16 @@ final class Server implements AutoCloseable {
   }
 
   private Promise<Unit> publishNodeId() {
+    DataDirectory dataDirectory = directory;
+    if (dataDirectory == null) {
+      return Promise.done();
+    }
     int nodeId = runtime.getNetwork().getLocalNodeId();
     return runtime
         .getEventLoop(0)
         .executeBlocking(
             () -> {
-              directory.publishNodeId(nodeId);
+              dataDirectory.publishNodeId(nodeId);
               return Unit.VALUE;
             });
   }

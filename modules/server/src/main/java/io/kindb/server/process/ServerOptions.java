@@ -5,10 +5,12 @@ import io.kindb.runtime.NodeAddress;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The configuration of a node process.
  *
+ * @param dataDirectory on a gateway, the directory of temporary files
  * @param warmUpTimeout the longest {@link WarmUp}; zero for none
  */
 public record ServerOptions(
@@ -28,5 +30,18 @@ public record ServerOptions(
           "listening on %s needs a client password (KINDB_PASSWORD or --password-file) and a cluster secret (KINDB_CLUSTER_SECRET or --cluster-secret-file)"
               .formatted(listenAddress.getHostAddress()));
     }
+  }
+
+  ServerOptions addJoinAddresses(List<NodeAddress> addresses) {
+    return new ServerOptions(
+        dataDirectory,
+        advertisedAddress,
+        listenAddress,
+        control.addJoinAddresses(addresses),
+        budget,
+        threadPlacement,
+        credentials,
+        tls,
+        warmUpTimeout);
   }
 }

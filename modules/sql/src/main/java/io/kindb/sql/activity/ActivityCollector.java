@@ -1,6 +1,7 @@
 package io.kindb.sql.activity;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
@@ -158,9 +159,15 @@ public final class ActivityCollector implements ActivitySource {
         .map(reports -> reports.createLoad(runtime.getWallClockMicros()));
   }
 
-  /** Yields the sum over the first 16 of {@link #listSuccessorIds}. */
+  /** Yields the sum over the first 16 of {@link #listSuccessorIds}, and as many gateways. */
   public Promise<LatencyHistory> collectSampleHistory() {
-    return collectReports(listSuccessorIds(SAMPLE_NODE_COUNT), Detail.NONE)
+    Stream<Integer> gatewayIds =
+        nodeIdLister.get().stream().filter(Network::isGatewayId).limit(SAMPLE_NODE_COUNT);
+    return collectReports(
+            Stream.concat(listSuccessorIds(SAMPLE_NODE_COUNT).stream(), gatewayIds)
+                .distinct()
+                .toList(),
+            Detail.NONE)
         .map(ReportMerger::sumHistories);
   }
 

@@ -1,30 +1,33 @@
 package io.kindb.sql.session;
 
+import static io.kindb.runtime.ProcessIds.SESSION_NUMBER_COUNT;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.ProcessIds;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.codec.RecordCodec;
 import io.kindb.sql.activity.SessionStatus;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of one event loop by process id, and the way to signal any session of the cluster.
  *
- * <p>A process id holds its node's id above {@code SESSION_BITS}. The number below is a shard of
+ * <p>A process id names its node as {@link ProcessIds} defines. Its session number is a shard of
  * the session's loop, so a signal goes straight to that loop. The numbers are used in rotation. A
- * node whose id does not fit writes 0 instead, and its sessions can be signaled only through it.
+ * node without a prefix of its own has sessions that can be signaled only through it.
  */
 public final class SessionDirectory {
-  private static final int SESSION_BITS = 15;
-  private static final int SESSION_NUMBER_COUNT = 1 << SESSION_BITS;
-  private static final int MAX_NODE_ID = Integer.MAX_VALUE >> SESSION_BITS;
+
   private static final long SIGNAL_TIMEOUT_MILLIS = 2_000;
   private static final Blockers NO_BLOCKERS = new Blockers(List.of());
   private static final Service<Signal, Receipt> SERVICE =
@@ -52,12 +55,15 @@ public final class SessionDirectory {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
+  private final Supplier<Collection<Integer>> nodeIdLister;
   private final Map<Integer, ClientSession> sessionsByProcessId = new LinkedHashMap<>();
   private int lastSessionNumber;
 
   /** Registers a handler on {@code loop}. */
-  public SessionDirectory(NodeRuntime runtime, EventLoop loop) {
+  public SessionDirectory(
+      NodeRuntime runtime, EventLoop loop, Supplier<Collection<Integer>> nodeIdLister) {
     this.runtime = runtime;
+    this.nodeIdLister = nodeIdLister;
     this.loop = loop;
     lastSessionNumber = loop.getIndex();
     loop.getMessenger().serve(SERVICE, (_, signal) -> deliverSignal(signal));
@@ -101,14 +107,17 @@ public final class SessionDirectory {
   }
 
   private <Q, R> Promise<R> callSession(Service<Q, R> service, int processId, Q request) {
-    int nodeId = processId >> SESSION_BITS;
+    // The local node has no session with the prefix of a node that has left.
+    int localNodeId = runtime.getNetwork().getLocalNodeId();
+    int nodeId =
+        ProcessIds.belongsToNode(processId, localNodeId)
+            ? localNodeId
+            : nodeIdLister.get().stream()
+                .filter(id -> ProcessIds.belongsToNode(processId, id))
+                .findFirst()
+                .orElse(localNodeId);
     return loop.getMessenger()
-        .call(
-            service,
-            nodeId == 0 ? runtime.getNetwork().getLocalNodeId() : nodeId,
-            processId % SESSION_NUMBER_COUNT,
-            request,
-            SIGNAL_TIMEOUT_MILLIS);
+        .call(service, nodeId, processId % SESSION_NUMBER_COUNT, request, SIGNAL_TIMEOUT_MILLIS);
   }
 
   private Promise<Blockers> listBlockers(int processId) {
@@ -142,15 +151,16 @@ public final class SessionDirectory {
 
   private int findUnusedProcessId() {
     int nodeId = runtime.getNetwork().getLocalNodeId();
-    int nodeBits = nodeId <= MAX_NODE_ID ? nodeId << SESSION_BITS : 0;
+
     int loopCount = runtime.getEventLoops().size();
     for (int attempt = 0; attempt < SESSION_NUMBER_COUNT / loopCount; attempt++) {
       lastSessionNumber += loopCount;
       if (lastSessionNumber >= SESSION_NUMBER_COUNT) {
         lastSessionNumber = loop.getIndex() + loopCount;
       }
-      if (!sessionsByProcessId.containsKey(nodeBits | lastSessionNumber)) {
-        return nodeBits | lastSessionNumber;
+      int processId = ProcessIds.createProcessId(nodeId, lastSessionNumber);
+      if (!sessionsByProcessId.containsKey(processId)) {
+        return processId;
       }
     }
     throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");

@@ -43,7 +43,7 @@ final class ClusterViews {
 
   private static RelationDefinition<?> defineNodes() {
     return new RelationDefinition<NodeStatus>(
-            Namespace.KINDB, "nodes", (sources, _) -> sources.inspector().listNodes())
+            Namespace.KINDB, "nodes", (sources, _) -> sources.inspector().listNodesAndGateways())
         .allowMonitors()
         .addColumn("node_id", INTEGER, NodeStatus::nodeId)
         .addColumn("address", TEXT, node -> node.address().toString())
@@ -71,7 +71,8 @@ final class ClusterViews {
         .addColumn(
             "free_bytes",
             BIGINT,
-            node -> node.resources() == null ? null : node.resources().freeBytes());
+            node -> node.resources() == null ? null : node.resources().freeBytes())
+        .addColumn("gateway", BOOLEAN, NodeStatus::isGateway);
   }
 
   private static RelationDefinition<?> definePartitions() {

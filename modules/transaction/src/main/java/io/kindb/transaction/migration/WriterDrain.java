@@ -74,7 +74,7 @@ public final class WriterDrain {
   private Promise<Unit> drainNodes(Request request) {
     ClusterView cluster = gateway.cluster();
     return awaitAll(
-        cluster.getMemberIds().stream()
+        cluster.listSqlNodeIds().stream()
             .filter(nodeId -> !cluster.isNodeDeadOrRemoved(nodeId))
             .map(nodeId -> drainNode(nodeId, request)));
   }

@@ -20,6 +20,9 @@ public final class OutcomeHorizon {
   /** Bounds the memory of the extended retention. */
   private static final long MAX_EXTENDED_ATTEMPT_COUNT = 50_000;
 
+  /** Exceeds the longest retention, so that no outcome is left when its report is dropped. */
+  private static final long REPORT_RETENTION_MILLIS = 2 * EXTENDED_RETENTION_MILLIS;
+
   private record ClockSample(long monotonicMillis, long timestamp, long attemptCount) {}
 
   private final ArrayDeque<ClockSample> samples = new ArrayDeque<>();
@@ -27,6 +30,9 @@ public final class OutcomeHorizon {
   private final long restartTimestamp;
   private long watermark;
   private long attemptCount;
+
+  /** The last sample at which the reports of silent gateways were dropped. */
+  private ClockSample reportCleanup = new ClockSample(Long.MIN_VALUE, 0, 0);
 
   /** The hybrid clock of {@link #LATE_ATTEMPT_MILLIS} ago. */
   private long lateTimestamp;
@@ -44,6 +50,10 @@ public final class OutcomeHorizon {
    */
   public void sampleClock(long monotonicMillis, long timestamp) {
     samples.add(new ClockSample(monotonicMillis, timestamp, attemptCount));
+    if (monotonicMillis >= reportCleanup.monotonicMillis + REPORT_RETENTION_MILLIS) {
+      resolvedByOrigin.values().removeIf(range -> range.end() < reportCleanup.timestamp);
+      reportCleanup = samples.getLast();
+    }
     while (isExpired(samples.getFirst(), monotonicMillis)) {
       watermark = samples.remove().timestamp;
     }
