@@ -6,6 +6,7 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
 import java.util.List;
 import java.util.Locale;
 
@@ -33,18 +34,24 @@ record FunctionCallBinder(
     if (name.equals("nullif") && arguments.size() == 2) {
       return comparisons.bindNullIf(arguments.get(0), arguments.get(1));
     }
-    if (arguments.size() == 1 && ModifiedType.isTypeName(name)) {
-      SqlType target = ModifiedType.resolve(TypeName.of(name), List::of).type();
-      return coercer.coerceByCall(arguments.getFirst(), target);
-    }
     if (arguments.size() == 1
-        && registry.getScalarFunctions(name).isEmpty()
         && arguments.getFirst().type().isRow()
+        && registry.getScalarFunctions(name).stream().noneMatch(FunctionCallBinder::acceptsRow)
         && arguments.getFirst().type().getFields().stream()
             .anyMatch(field -> field.name().equals(name))) {
       return RowValues.selectField(arguments.getFirst(), name);
     }
+    if (arguments.size() == 1 && ModifiedType.isTypeName(name)) {
+      SqlType target = ModifiedType.resolve(TypeName.of(name), List::of).type();
+      return coercer.coerceByCall(arguments.getFirst(), target);
+    }
     return calls.resolveCall(name, arguments);
+  }
+
+  private static boolean acceptsRow(ScalarFunction function) {
+    return function.signature().parameterTypes().stream()
+        .limit(1)
+        .anyMatch(type -> type.getCategory() == TypeCategory.PSEUDO);
   }
 
   private void checkScalarCall(Expression.FunctionCall call, String name) {

@@ -5,6 +5,7 @@ import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.ColumnNames;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.ast.TypeName;
@@ -14,6 +15,7 @@ import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.RowValues;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -135,7 +137,8 @@ final class ClauseBinder {
                   item.expression() instanceof Expression.Cast cast
                       && findDomain(cast.type()) == null
                       && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
-                          < 0));
+                          < 0,
+                  null));
         }
       }
     }
@@ -170,7 +173,8 @@ final class ClauseBinder {
                   call.arguments().stream()
                       .filter(argument -> !isVoidParameter(argument))
                       .toList()));
-      case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
+      case Expression.FieldSelection(Expression row, String field) -> bindAliasField(row, field);
+      case Expression.FunctionCall call -> bindCall(call);
       case Expression.Cast cast -> bindDomainCast(cast);
       case Expression.Exists(Query query) ->
           keys.bindNode(scope, node, () -> new SubqueryBinder(this, query).bindExists());
@@ -187,6 +191,42 @@ final class ClauseBinder {
           throw SqlException.createUnsupported(ROW_SUBQUERY_COMPARISON);
       default -> null;
     };
+  }
+
+  private @Nullable BoundExpression bindCall(Expression.FunctionCall call) {
+    String name = call.name().toString();
+    BoundExpression field =
+        call.arguments().size() == 1 && !getContext().getFunctions().isAggregate(name)
+            ? bindAliasField(call.arguments().getFirst(), name)
+            : null;
+    return field != null ? field : callBinder.bindCall(call, binder);
+  }
+
+  /**
+   * A field of a FROM item's whole row is named as its alias names it. Returns null unless {@code
+   * row} is such a row, and that alias has renamed a column to {@code field}.
+   */
+  private @Nullable BoundExpression bindAliasField(Expression row, String field) {
+    QualifiedName name =
+        switch (row) {
+          case Expression.ColumnReference reference when reference.table() == null ->
+              QualifiedName.of(reference.name());
+          case Expression.Star star -> star.table();
+          default -> null;
+        };
+    Scope.Relation relation = name == null ? null : scope.findVisibleRelation(name);
+    int index = relation == null ? -1 : OutputColumn.listNames(relation.columns()).indexOf(field);
+    if (relation == null || index < 0 || relation.fieldNames().get(index).equals(field)) {
+      return null;
+    }
+    BoundExpression value = binder.bind(row);
+    return value.type().isRow()
+            && value.type().getFields().stream()
+                .map(SqlType.Field::name)
+                .toList()
+                .equals(relation.fieldNames())
+        ? RowValues.selectField(value, index)
+        : null;
   }
 
   /** JDBC declares each output of a call as such a parameter, which is no argument. */

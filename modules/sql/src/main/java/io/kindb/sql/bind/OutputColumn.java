@@ -1,12 +1,14 @@
 package io.kindb.sql.bind;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.SearchQueryKeys;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named value: a column of a FROM item or of a result.
@@ -16,6 +18,7 @@ import java.util.List;
  * @param columnNumber the column's number in that table, from 1, or 0
  * @param dropsModifier whether the value is a cast to a type without a modifier, which is bound as
  *     its operand if that has the type
+ * @param domain the one that the value is known to have, since it is read from such a column
  */
 public record OutputColumn(
     String name,
@@ -23,9 +26,10 @@ public record OutputColumn(
     int tableId,
     int tableOid,
     int columnNumber,
-    boolean dropsModifier) {
+    boolean dropsModifier,
+    @Nullable Domain domain) {
   public static OutputColumn of(String name, BoundExpression value) {
-    return new OutputColumn(name, value, 0, 0, 0, false);
+    return new OutputColumn(name, value, 0, 0, 0, false, null);
   }
 
   /**
@@ -44,7 +48,8 @@ public record OutputColumn(
                     table.id(),
                     table.getOid(),
                     column.id() + 1,
-                    false))
+                    false,
+                    column.domain()))
         .toList();
   }
 
@@ -61,11 +66,11 @@ public record OutputColumn(
   }
 
   OutputColumn withName(String newName) {
-    return new OutputColumn(newName, value, tableId, tableOid, columnNumber, dropsModifier);
+    return new OutputColumn(newName, value, tableId, tableOid, columnNumber, dropsModifier, domain);
   }
 
   OutputColumn withValue(BoundExpression newValue) {
-    return new OutputColumn(name, newValue, tableId, tableOid, columnNumber, dropsModifier);
+    return new OutputColumn(name, newValue, tableId, tableOid, columnNumber, dropsModifier, domain);
   }
 
   /** Returns this column as it is read from {@code index} of a row. */

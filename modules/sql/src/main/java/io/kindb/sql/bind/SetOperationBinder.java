@@ -13,6 +13,7 @@ import io.kindb.sql.logical.LogicalPlan.ProjectNode;
 import io.kindb.sql.logical.LogicalPlan.SetOperationNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** The two inputs of UNION, INTERSECT or EXCEPT, converted to the types of {@code columns}. */
@@ -48,10 +49,16 @@ record SetOperationBinder(
       leftValues.add(pair.getFirst());
       rightValues.add(pair.getLast());
       columns.add(
-          OutputColumn.of(
+          new OutputColumn(
               column.name(),
-              new BoundColumn(
-                  index, pair.getFirst().type(), TypeCoercer.findCommonModifier(pair))));
+              new BoundColumn(index, pair.getFirst().type(), TypeCoercer.findCommonModifier(pair)),
+              0,
+              0,
+              0,
+              false,
+              Objects.equals(column.domain(), right.columns().get(index).domain())
+                  ? column.domain()
+                  : null));
     }
     return new SetOperationBinder(
         context,

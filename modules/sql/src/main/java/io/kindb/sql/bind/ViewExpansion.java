@@ -75,7 +75,8 @@ final class ViewExpansion {
                 view.id(),
                 view.id(),
                 columns.size() + 1,
-                column.dropsModifier()));
+                column.dropsModifier(),
+                column.domain()));
       }
       return new BoundQuery(plan.root(), columns);
     } finally {

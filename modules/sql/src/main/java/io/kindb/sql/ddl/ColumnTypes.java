@@ -8,6 +8,7 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.type.ModifiedType;
@@ -20,6 +21,11 @@ final class ColumnTypes {
 
   static ColumnType resolveType(CatalogDraft draft, TypeName name) {
     Domain domain = UserTypes.findDomain(draft::getCatalog, name);
+    if (domain == null
+        && draft.findEnumType(QualifiedName.of(name.name())) == null
+        && RoutineTypes.findRowTable(name, draft::getCatalog, draft.getScope()) != null) {
+      throw SqlException.createUnsupported("a column of the row type " + name.name());
+    }
     return domain != null
         ? domain.baseType()
         : ModifiedType.resolve(name, draft::getEnumTypes).toColumnType();

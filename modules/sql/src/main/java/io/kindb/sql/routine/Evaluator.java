@@ -32,7 +32,7 @@ final class Evaluator {
   /**
    * A value with its type, and the {@link Variable#findAssignedFields} of its variable.
    *
-   * @param fieldDomains for a row of a result, yields the domain that a field has, if any
+   * @param fieldDomains unless it is unknown, yields the domain that a field has, if any
    */
   record Value(
       SqlType type,
@@ -53,6 +53,10 @@ final class Evaluator {
               .map(column -> new ModifiedType(column.type(), column.typeModifier()))
               .toList(),
           result.columns());
+    }
+
+    Value createValue(@Nullable Object[] row) {
+      return new Value(type, row, null, index -> columns.get(index).domain());
     }
 
     @Nullable Object[] createNullRow() {
@@ -129,11 +133,10 @@ final class Evaluator {
                     SqlState.CARDINALITY_VIOLATION, "query returned more than one row");
               }
               Object value = result.rows().isEmpty() ? null : result.rows().getFirst()[0];
-              return new Value(
-                  columns.getFirst().type(),
-                  value,
-                  value instanceof Object[] fields ? scope.findAssignedFields(fields) : null,
-                  null);
+              Variable holder = value instanceof Object[] fields ? scope.findHolder(fields) : null;
+              return holder == null
+                  ? new Value(columns.getFirst().type(), value)
+                  : holder.describeValue();
             });
   }
 
@@ -189,7 +192,7 @@ final class Evaluator {
     SqlType rowType = shape.type;
     Destination first = resolveTarget(targets.getFirst(), scope);
     if (targets.size() == 1 && first.fieldName == null && first.variable.isRow()) {
-      assignValue(first.variable, createRowValue(shape, row));
+      assignValue(first.variable, shape.createValue(row));
       first.variable.adoptFieldTypes(shape.fieldTypes);
       return Unit.VALUE;
     }
@@ -203,18 +206,6 @@ final class Evaluator {
               : new Value(SqlType.TEXT, null));
     }
     return Unit.VALUE;
-  }
-
-  Value createRowValue(RowShape shape, @Nullable Object[] row) {
-    return new Value(shape.type, row, null, index -> findDomain(shape.columns.get(index)));
-  }
-
-  private @Nullable Domain findDomain(OutputColumn column) {
-    return host.getContext().getCatalog().tables().stream()
-        .filter(table -> table.id() == column.tableId())
-        .findFirst()
-        .map(table -> table.columns().get(column.columnNumber() - 1).domain())
-        .orElse(null);
   }
 
   /** Returns the type of the rows of {@code result}, which {@code construct} requires. */

@@ -77,7 +77,7 @@ final class FunctionResult implements Interpreter.ResultSink {
                 addValue(
                     isWhole
                         ? new Value(rowType.getFields().getFirst().type(), row[0])
-                        : evaluator.createRowValue(shape, row)));
+                        : shape.createValue(row)));
   }
 
   /** Returns the result of PL/pgSQL code that has ended. */

@@ -12,6 +12,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A variable of a function. Values are never changed in place. */
@@ -37,6 +38,9 @@ final class Variable {
   private @Nullable Object value;
   private long sizeBytes;
   private @Nullable Set<Integer> assignedFields;
+
+  /** For a {@code record}, the {@link Evaluator.Value#fieldDomains} of its value. */
+  private @Nullable IntFunction<@Nullable Domain> recordDomains;
 
   /** Without a {@code type}, it is a {@code record}. */
   Variable(String name, @Nullable ModifiedType type, @Nullable Object value) {
@@ -111,6 +115,11 @@ final class Variable {
     return type == null || type.type().isRow();
   }
 
+  Evaluator.Value describeValue() {
+    return new Evaluator.Value(
+        getType(), value, assignedFields, isAnyRow ? recordDomains : this::findFieldDomain);
+  }
+
   @Nullable Object getValue() {
     return value;
   }
@@ -125,6 +134,7 @@ final class Variable {
     assignedFields = assigned.assignedFields();
     if (isAnyRow && sourceType.isRow()) {
       fieldTypes = List.of();
+      recordDomains = assigned.fieldDomains();
       type = new ModifiedType(sourceType, -1);
       return setValue(newValue);
     }
@@ -168,13 +178,14 @@ final class Variable {
       return target;
     }
     // A row of equal names and types may be one of the table, which passes only these tests.
-    return field == null || row.assignedFields() != null ? null : target.selectValidatedChecks();
+    return field == null ? null : target.selectValidatedChecks();
   }
 
   /** As {@link #assignValue}, for one field of a row. */
   long assignField(
       String fieldName, SqlType sourceType, @Nullable Object newValue, ValueConverter converter) {
     int index = getFieldIndex(fieldName);
+    recordDomains = null;
     @Nullable Object[] fields =
         value == null ? new Object[getType().getFields().size()] : ((Object[]) value).clone();
     fields[index] =

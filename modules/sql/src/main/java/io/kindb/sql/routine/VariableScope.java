@@ -6,7 +6,6 @@ import io.kindb.sql.ast.Procedure;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The variables of one block or loop, and through it those of the enclosing ones. */
@@ -58,12 +57,12 @@ public final class VariableScope {
     return null;
   }
 
-  /** Returns {@link Variable#findAssignedFields} of the variable whose array is {@code fields}. */
-  @Nullable Set<Integer> findAssignedFields(@Nullable Object[] fields) {
+  /** Returns the variable whose array is {@code fields}, or null. */
+  @Nullable Variable findHolder(@Nullable Object[] fields) {
     for (VariableScope scope = this; scope != null; scope = scope.parent) {
       for (Variable variable : scope.variablesByName.values()) {
         if (Objects.equals(variable.getValue(), fields)) {
-          return variable.findAssignedFields();
+          return variable;
         }
       }
     }
