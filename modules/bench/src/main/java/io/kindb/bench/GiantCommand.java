@@ -34,6 +34,13 @@ final class GiantCommand extends BenchSubcommand {
           "Requests per second of other tenants during the delete; 0 for an idle database.")
   int rate = 1000;
 
+  @Option(
+      names = "--interleaved",
+      description =
+          "Give the descendants ids among those of the other tenants, so that they share no blocks."
+              + " No other generator may scan the tables meanwhile.")
+  boolean isInterleaved;
+
   @Mixin TrafficOptions trafficOptions = new TrafficOptions();
 
   /**
@@ -83,6 +90,9 @@ final class GiantCommand extends BenchSubcommand {
               giantOptions.shape,
               giantOptions.descendantCount,
               0);
+      if (isInterleaved) {
+        giant.interleaveIds(mix.getModel());
+      }
       printProgress("Loading %,d descendants", giantOptions.descendantCount);
       giant.loadRows();
       printProgress("Deleting their root");

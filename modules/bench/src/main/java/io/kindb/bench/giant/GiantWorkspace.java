@@ -7,6 +7,7 @@ import io.kindb.bench.jdbc.SessionPool;
 import io.kindb.bench.load.Loader;
 import io.kindb.bench.load.WorkspaceGenerator;
 import io.kindb.bench.mix.CascadeView;
+import io.kindb.bench.model.Model;
 import io.kindb.bench.model.RowStore;
 import io.kindb.bench.model.ViolationLog;
 import io.kindb.bench.schema.Dataset;
@@ -70,9 +71,9 @@ public final class GiantWorkspace {
   private final Dataset dataset;
   private final ViolationLog violations;
   private final Map<Table, TableMapping> mappings;
-  private final WorkspaceKey key;
   private final RowStore rows;
   private final int survivingRowCount;
+  private WorkspaceKey key;
 
   /**
    * @param number distinguishes giant workspaces that exist at the same time, from 0
@@ -95,6 +96,14 @@ public final class GiantWorkspace {
           case DIRECT -> WorkspaceGenerator.generateDirectChildren(dataset, descendantCount);
         };
     this.survivingRowCount = rows.getRowCount() - descendantCount - 1;
+  }
+
+  /**
+   * Gives the descendants ids among those of the data set. A scan of the tables by the mix would
+   * report them as malformed, so none may run while they are loaded.
+   */
+  public void interleaveIds(Model model) {
+    key = new WorkspaceKey(key.index(), key.rootId(), InterleavedIds.chooseIds(model, rows));
   }
 
   /** Loads the workspace, replacing any that an interrupted run left. */

@@ -87,6 +87,11 @@ public final class Mix implements AutoCloseable {
     new ModelFile(file, dataset, settings.share()).writeModel(model);
   }
 
+  /** No request may be running while it is read. */
+  public Model getModel() {
+    return model;
+  }
+
   public Timeline getTimeline() {
     return timeline;
   }

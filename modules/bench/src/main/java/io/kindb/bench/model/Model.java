@@ -2,6 +2,7 @@ package io.kindb.bench.model;
 
 import io.kindb.bench.schema.Share;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,6 +30,10 @@ public final class Model {
 
   public WorkspaceModel getWorkspace(int offset) {
     return workspaces.get(offset);
+  }
+
+  public List<WorkspaceModel> listWorkspaces() {
+    return Collections.unmodifiableList(workspaces);
   }
 
   /** Returns a workspace without rows, which the caller must insert again, or null. */

@@ -47,6 +47,10 @@ public final class WorkspaceModel {
     this.lastId = rows.getRowCount() == 0 ? Row.NONE : rows.getId(rows.getRowCount() - 1);
   }
 
+  public int getIndex() {
+    return index;
+  }
+
   /** Returns the rows, for use by a {@link Planner} or while no request is running. */
   public RowStore getRows() {
     return rows;
