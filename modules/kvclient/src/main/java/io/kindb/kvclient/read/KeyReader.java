@@ -199,8 +199,9 @@ public final class KeyReader {
   }
 
   private Promise<List<StoredRow>> readCoveredRows(List<byte[]> keys) {
-    Snapshot settled = requireNonNull(snapshot).createSettledCopy();
-    return new KeyReader(gateway, schema, settled, fence, sender::throwIfCancelled)
+    Snapshot target = requireNonNull(snapshot);
+    Snapshot covered = target.createCoveredCopy();
+    return new KeyReader(gateway, schema, covered, fence, sender::throwIfCancelled)
         .getFirstRows(keys)
         .handle(
             rows -> {
@@ -212,8 +213,8 @@ public final class KeyReader {
             },
             failure ->
                 Promise.failed(
-                    settled.isGlobalTimestampRequired() && recorder.isRecording()
-                        ? restartWithGlobalTimestamp()
+                    !covered.hasTimestamp() && recorder.isRecording()
+                        ? sender.restart(target::restartAfterConflict)
                         : failure));
   }
 

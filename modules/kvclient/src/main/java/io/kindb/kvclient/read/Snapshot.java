@@ -51,6 +51,7 @@ public final class Snapshot {
   private final boolean repeatable;
   private long timestamp;
   private long settledTimestamp;
+  private long defaultObservedClock;
   private boolean closed;
   private boolean retainsCatalog;
   private boolean globalTimestampRequired;
@@ -251,14 +252,15 @@ public final class Snapshot {
   }
 
   /**
-   * No version is uncertain at {@code partitionIds}, whose barrier chose {@code barrierTimestamp}.
+   * A barrier at {@code partitionIds} chose {@code barrierTimestamp}. A commit that was prepared
+   * there when it opened may have a higher timestamp from another participant, and is uncertain.
    */
   void useBarrierTimestamp(
       long barrierTimestamp, List<Integer> partitionIds, List<KeyRange> entryRanges) {
     timestamp = barrierTimestamp;
     coveredRanges = entryRanges;
     for (int partitionId : partitionIds) {
-      observedClocks.put(partitionId, ReadTime.Snapshot.NO_UNCERTAINTY);
+      observedClocks.put(partitionId, barrierTimestamp);
       readSet.recordBarrier(partitionId);
     }
   }
@@ -269,11 +271,11 @@ public final class Snapshot {
         && coveredRanges.stream().anyMatch(range -> range.containsKey(entryKey));
   }
 
-  /** Returns a snapshot at the same timestamp, for which no later commit is uncertain. */
-  Snapshot createSettledCopy() {
+  /** Returns a snapshot at the same timestamp, for which no later vote is uncertain. */
+  Snapshot createCoveredCopy() {
     var copy = new Snapshot(gateway);
     copy.timestamp = timestamp;
-    copy.settleTimestamp();
+    copy.defaultObservedClock = timestamp;
     return copy;
   }
 
@@ -294,7 +296,7 @@ public final class Snapshot {
     long observedClock =
         pin != null || isSettled()
             ? ReadTime.Snapshot.NO_UNCERTAINTY
-            : observedClocks.getOrDefault(partitionId, 0L);
+            : observedClocks.getOrDefault(partitionId, defaultObservedClock);
     return new ReadTime.Snapshot(timestamp, observedClock);
   }
 

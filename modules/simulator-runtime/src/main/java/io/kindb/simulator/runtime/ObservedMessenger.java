@@ -49,7 +49,11 @@ record ObservedMessenger(
   @Override
   public <Q, R> Promise<R> call(
       Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis) {
-    return delegate.call(service, nodeId, shard, request, timeoutMillis);
+    long delayMillis = simulation.drawSendDelayMillis(request);
+    return delayMillis == 0
+        ? delegate.call(service, nodeId, shard, request, timeoutMillis)
+        : loop.sleep(delayMillis)
+            .then(_ -> delegate.call(service, nodeId, shard, request, timeoutMillis));
   }
 
   @Override

@@ -16,6 +16,8 @@ public final class SimulatedNetwork {
   private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
   private static final long PROGRESS_INTERVAL_NANOS = 100_000_000;
 
+  private record Link(int sourceIndex, int destinationIndex) {}
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final List<BitSet> blockedDestinationsBySource = new ArrayList<>();
@@ -24,6 +26,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, Double> retransmissionProbabilitiesByNodeIndex = new HashMap<>();
   private final Map<Integer, Long> distanceNanosByNodeIndex = new HashMap<>();
   private final Map<Integer, Long> jitterNanosByNodeIndex = new HashMap<>();
+  private final Map<Link, Long> delayEndNanosByLink = new HashMap<>();
   private long frameCostNanos;
   private long contentionDelayNanos;
   private long nanosPerByte;
@@ -94,6 +97,13 @@ public final class SimulatedNetwork {
     partition(List.of(node));
   }
 
+  /** Makes the frames of one direction arrive only after {@code durationMillis} from now. */
+  public void delayLink(SimulatedNode source, SimulatedNode destination, long durationMillis) {
+    delayEndNanosByLink.put(
+        new Link(source.getIndex(), destination.getIndex()),
+        simulation.getNowNanos() + durationMillis * 1_000_000);
+  }
+
   /** Removes all blocks. The conditions remain. */
   public void heal() {
     blockedDestinationsBySource.clear();
@@ -148,8 +158,13 @@ public final class SimulatedNetwork {
         Math.abs(
             distanceNanosByNodeIndex.getOrDefault(source.getIndex(), 0L)
                 - distanceNanosByNodeIndex.getOrDefault(destination.getIndex(), 0L));
+    long minArrivalNanos =
+        Math.max(
+            previousArrivalNanos,
+            delayEndNanosByLink.getOrDefault(
+                new Link(source.getIndex(), destination.getIndex()), 0L));
     long arrivalNanos =
-        Math.max(previousArrivalNanos, drawArrivalNanos() + distanceNanos + queueDelayNanos)
+        Math.max(minArrivalNanos, drawArrivalNanos() + distanceNanos + queueDelayNanos)
             + nanosPerByte * frame.length;
     for (long remainingNanos = nanosPerByte * frame.length - PROGRESS_INTERVAL_NANOS;
         remainingNanos > 0;

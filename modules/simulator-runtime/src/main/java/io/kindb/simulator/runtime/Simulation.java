@@ -34,6 +34,7 @@ public final class Simulation {
   private CallObserver callObserver = (_, _, _, _) -> {};
   private BiConsumer<String, RuntimeException> defectListener = Simulation::throwDefect;
   private ToLongFunction<Object> callDelay = _ -> 0;
+  private ToLongFunction<Object> sendDelay = _ -> 0;
   private Function<Object, @Nullable Object> callOverride = _ -> null;
   private boolean isPacingForced;
   private long nowNanos;
@@ -105,6 +106,11 @@ public final class Simulation {
   /** Makes nodes handle each request only after the milliseconds that {@code delay} returns. */
   public void setCallDelay(ToLongFunction<Object> delay) {
     callDelay = delay;
+  }
+
+  /** As {@link #setCallDelay}, but on the sender, whose clock then reaches the server later too. */
+  public void setSendDelay(ToLongFunction<Object> delay) {
+    sendDelay = delay;
   }
 
   /**
@@ -199,6 +205,10 @@ public final class Simulation {
 
   private static void throwDefect(String activity, RuntimeException defect) {
     throw new AssertionError("defect in %s: %s".formatted(activity, defect), defect);
+  }
+
+  long drawSendDelayMillis(Object request) {
+    return sendDelay.applyAsLong(request);
   }
 
   long drawCallDelayMillis(Object request) {

@@ -25,6 +25,7 @@ final class Client {
   private final Simulation simulation;
   private final RandomGenerator random;
   private SimulatedConnection connection;
+  private int nodeIndex;
   private boolean isConfigured;
 
   Client(SimulatedCluster cluster) {
@@ -108,6 +109,10 @@ final class Client {
     return finished;
   }
 
+  int getNodeIndex() {
+    return nodeIndex;
+  }
+
   boolean isConnected() {
     return connection.isOpen();
   }
@@ -120,7 +125,8 @@ final class Client {
   Promise<Unit> reconnect() {
     connection.close();
     isConfigured = true;
-    connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
+    nodeIndex = random.nextInt(cluster.getNodeCount());
+    connection = cluster.connect(nodeIndex);
     return execute(
             "SET cascade_wait = '%s'; SET deadlock_timeout = '%s'"
                 .formatted(

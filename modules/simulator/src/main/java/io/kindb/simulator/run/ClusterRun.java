@@ -117,6 +117,9 @@ public final class ClusterRun {
 
   /** Runs the seed with {@code addedNodeCount} more nodes and partitions than it draws. */
   public static Result runSeed(long seed, Scenario scenario, int addedNodeCount) {
+    if (scenario == Scenario.SNAPSHOTS) {
+      return SnapshotRun.runSeed(seed, addedNodeCount);
+    }
     var run = new ClusterRun(seed, scenario, addedNodeCount);
     run.createTables();
     run.runClients();

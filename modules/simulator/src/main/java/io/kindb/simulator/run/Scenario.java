@@ -15,7 +15,10 @@ public enum Scenario {
    * A short run of a few workloads, under every kind of fault, with a backup and two slots. It
    * checks only restores and streams.
    */
-  BACKUP;
+  BACKUP,
+
+  /** Queries of rows that change all the time, with clock steps and delayed outcomes. */
+  SNAPSHOTS;
 
   boolean runsAllWorkloads() {
     return this == FAULTS || this == COMBINED;

@@ -60,7 +60,7 @@ class BusyParentListTest {
         latenciesMillis.get(LIST_COUNT / 2),
         latenciesMillis.getLast(),
         maxRestartCount);
-    assertThat(maxRestartCount).isLessThanOrEqualTo(3);
+    assertThat(maxRestartCount).isLessThanOrEqualTo(4);
     assertThat(globalRequestCount).isZero();
   }
 

@@ -41,6 +41,20 @@ class ClusterRunTest {
         .isPositive();
   }
 
+  static LongStream listSnapshotSeeds() {
+    return LongStream.rangeClosed(1, 16);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSnapshotSeeds")
+  void eachSnapshotIsTheStateAtOneInstant(long seed) {
+    assertThat(
+            ClusterRun.runSeed(seed, Scenario.SNAPSHOTS)
+                .statistics()
+                .getCount(SnapshotWorkload.QUERY_CHECKED))
+        .isGreaterThanOrEqualTo(20);
+  }
+
   @Test
   void restoresABackupAndRebuildsFromASlotInOneSeed() {
     RunStatistics statistics = ClusterRun.runSeed(2, Scenario.COMBINED).statistics();
