@@ -206,22 +206,6 @@ public final class ActionTriggers {
     return isUnconstrainedTime(table, columnId, /* usesUtc= */ true, /* allowsExpressions= */ true);
   }
 
-  /**
-   * Returns whether every update of {@code table} assigns the columns of its timestamp triggers,
-   * and no other trigger can read their old values.
-   */
-  public static boolean alwaysReplacesTimestamps(Table table) {
-    return table.triggers().stream()
-        .filter(
-            trigger ->
-                trigger.isEnabled() && !trigger.events().equals(List.of(Trigger.Event.INSERT)))
-        .allMatch(
-            trigger ->
-                !trigger.timestampColumnIds().isEmpty()
-                    && trigger.condition() == null
-                    && trigger.columnIds().isEmpty());
-  }
-
   private static boolean isUnconstrainedTime(
       Table table, int columnId, boolean usesUtc, boolean allowsExpressions) {
     Column column = table.columns().get(columnId);

@@ -48,20 +48,12 @@ public final class RowCodec {
   /** For each column id, the encoded length of the missing values from that column on. */
   private final long[] missingSuffixLengths;
 
-  /** The columns that {@link #decodeRow} returns as they were before a backfill assigned them. */
-  private final int[] initialColumnIds;
-
   RowCodec(List<Column> columns) {
     this(columns, columns.size());
   }
 
   /** Creates a codec of the first {@code columnCount} of a table's {@code columns}. */
   RowCodec(List<Column> columns, int columnCount) {
-    this(columns, columnCount, new int[0]);
-  }
-
-  RowCodec(List<Column> columns, int columnCount, int[] initialColumnIds) {
-    this.initialColumnIds = initialColumnIds;
     allColumns = columns;
     dataTypes = new DataType[columnCount];
     dropped = new boolean[columnCount];
@@ -94,11 +86,6 @@ public final class RowCodec {
     skipStamps(reader);
     int storedCount = Math.min(reader.readVarInt(), dataTypes.length);
     return Math.clamp(storedValue.length + missingSuffixLengths[storedCount], 0, Integer.MAX_VALUE);
-  }
-
-  /** See {@link Schema#hideBackfill}. */
-  public boolean hidesBackfill() {
-    return initialColumnIds.length > 0;
   }
 
   public static long getVersion(byte[] storedValue) {
@@ -233,8 +220,7 @@ public final class RowCodec {
       int columnId = id - FIRST_TIMESTAMP_ID;
       if (id == BACKFILLED_COLUMN_ID && stamp < allColumns.size()) {
         Column backfilled = allColumns.get((int) stamp);
-        isInEffect =
-            backfilled.isOrWasPublic() && !(hidesBackfill() && stamp == initialColumnIds[0]);
+        isInEffect = backfilled.isOrWasPublic();
         if (!isInEffect && backfilled.state() == ElementState.WRITE_ONLY) {
           pendingTimestamps = new TreeMap<>();
         }
@@ -339,9 +325,6 @@ public final class RowCodec {
   private @Nullable Object[] readAllValues(ByteReader reader) {
     @Nullable Object[] values = new Object[dataTypes.length];
     readValues(reader, null, values);
-    for (int columnId : initialColumnIds) {
-      values[columnId] = missingValues[columnId];
-    }
     return values;
   }
 

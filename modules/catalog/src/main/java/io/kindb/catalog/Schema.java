@@ -138,25 +138,6 @@ public final class Schema {
     return newIndexIds.isEmpty() ? this : new Schema(this, newIndexIds);
   }
 
-  /**
-   * Returns this schema for a plan that reads {@code table} as it was before a backfill of the new
-   * columns {@code columnIds}, of which the first is the {@link BackfillMark#columnId}.
-   */
-  public Schema hideBackfill(Table table, List<Integer> columnIds) {
-    Schema copy = compileCatalog(catalog, Set.of());
-    copy.getTable(table.id()).rowCodec =
-        new RowCodec(
-            table.columns(),
-            table.columns().size(),
-            columnIds.stream().mapToInt(Integer::intValue).toArray());
-    return new Schema(
-        copy,
-        table.indexes().stream()
-            .filter(index -> index.columnIds().stream().anyMatch(columnIds::contains))
-            .map(Index::id)
-            .collect(Collectors.toSet()));
-  }
-
   private static Set<Integer> collectPublicIndexIds(TableSchema table) {
     return table.getTable().indexes().stream()
         .filter(index -> index.state() == ElementState.PUBLIC)

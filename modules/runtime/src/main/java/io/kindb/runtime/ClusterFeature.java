@@ -13,6 +13,11 @@ public enum ClusterFeature {
   /** A default can name an enum that is not the type of its column. */
   ENUM_DEFAULTS(7),
 
+  /**
+   * No node backfills a column without a table lock, so writers need not wait for staged columns.
+   */
+  LOCKED_BACKFILLS(7),
+
   /** The image lists the recent rewrites. An older metadata log is replayed without them. */
   RECENT_REWRITES(4),
 

@@ -7,8 +7,6 @@ import java.util.Set;
 
 /** The schema-change job of a transaction block, as the block's queries and DML use it. */
 public interface MigrationJob {
-  /** Returns whether the block's DDL has kept the meaning of other sessions' writes. */
-  boolean isAdditive();
 
   /** Takes LOCK TABLE on those of {@code tableIds} that existed before the block. */
   Promise<Unit> lockTables(Set<Integer> tableIds, StatementSettings settings);

@@ -3,11 +3,9 @@ package io.kindb.transaction;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.TableSchema;
-import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +69,6 @@ public interface RowReads {
   /** Takes a snapshot at which no read restarts the attempt. */
   Promise<Unit> requireGlobalSnapshot();
 
-  /** As {@link #requireGlobalSnapshot}, and yields a copy, which the caller must close. */
-  Promise<Snapshot> copyGlobalSnapshot();
-
   /**
    * Takes the snapshot now, and keeps it readable while the body is suspended. Later attempts read
    * the same rows of {@code tables}.
@@ -88,16 +83,4 @@ public interface RowReads {
    * @param tables the tables that the body may read after it has been suspended
    */
   Promise<Unit> beginStreaming(List<TableSchema> tables);
-
-  /**
-   * Declares that the statement names a column that a timestamp trigger of {@code tableIds}
-   * assigns.
-   */
-  void recordTimestampReads(Set<Integer> tableIds);
-
-  /** The same for an undo, which has read rows of {@code tableId} by other means. */
-  void recordRestoredTimestamps(int tableId);
-
-  /** Declares that the statement writes from whole rows that lack an unpublished column. */
-  void recordIncompleteCopy();
 }

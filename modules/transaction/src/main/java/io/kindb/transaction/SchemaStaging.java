@@ -88,37 +88,15 @@ public interface SchemaStaging {
   Promise<Unit> checkWrittenRows(Cancellation cancellation);
 
   /**
-   * Takes the table locks that a DDL statement needs, as {@link #lockAlteredTables} does.
+   * Takes the table locks that a DDL statement needs. Fails with SQLSTATE 40001 if the
+   * transaction's REPEATABLE READ snapshot has missed a write.
    *
    * @param alteredTableIds the altered tables after the statement
-   * @param isAdditive {@link MigrationJob#isAdditive} after the statement
    * @param view the block's catalog after the statement
    */
-  Promise<Unit> lockForDdl(
-      Set<Integer> alteredTableIds, boolean isAdditive, Catalog view, StatementSettings settings);
+  Promise<Unit> lockForDdl(Set<Integer> alteredTableIds, Catalog view, StatementSettings settings);
 
-  /**
-   * Fails with the {@code failure} of a DDL statement. If an online backfill may have caused it,
-   * the next backfill of that table locks it.
-   */
-  Promise<Unit> handleDdlFailure(RuntimeException failure);
-
-  /**
-   * Returns whether a DDL statement that has ended with {@code failure} may succeed after {@link
-   * #lockAlteredTables}, since a write that an online backfill has missed may have caused it.
-   */
-  boolean canRetryDdl(RuntimeException failure, StatementSettings settings);
-
-  /**
-   * Locks the altered tables, and repeats an online backfill that has missed a write. Fails with
-   * SQLSTATE 40001 if the transaction's earlier reads have missed one and cannot be repeated.
-   */
-  Promise<Unit> lockAlteredTables(StatementSettings settings);
-
-  /**
-   * Indexes the timestamps of the backfills, before the commit. Fails with SQLSTATE 40001 if only a
-   * part of a repeated backfill is in effect.
-   */
+  /** Indexes the timestamps of the backfills, before the commit. */
   Promise<Unit> finishBackfills(StatementSettings settings);
 
   /** Returns whether all altered tables must stay locked until the transaction ends. */

@@ -2,7 +2,6 @@ package io.kindb.transaction;
 
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.Promise;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one statement. It is run again with a new {@link RowAccess} after a read restart, a
@@ -20,13 +19,5 @@ public interface StatementBody<T> {
   /** Replaces {@link #run} for an UPDATE that may write its rows through {@code backfill}. */
   default Promise<T> runBackfill(RowAccess rows, ColumnBackfill backfill) {
     return run(rows);
-  }
-
-  /**
-   * Plans the UPDATE of {@link #runBackfill} for a later evaluation, under {@code schema}. Returns
-   * null if a second evaluation would contradict what the client has received, or repeat an effect.
-   */
-  default @Nullable RepeatableUpdate planRepetition(Schema schema) {
-    return null;
   }
 }

@@ -19,13 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tables the tables that it names
  * @param modification null unless it updates or deletes rows
- * @param usesSequence whether it may call a sequence function, or read a sequence's last value
  */
 public record TableAccess(
-    List<TableSchema> tables,
-    @Nullable Modification modification,
-    Reads reads,
-    boolean usesSequence) {
+    List<TableSchema> tables, @Nullable Modification modification, Reads reads) {
   public static final TableAccess NONE = new TableAccess(List.of(), null, Reads.NONE);
 
   /** The rows on which a statement's result or writes may depend. */
@@ -36,10 +32,6 @@ public record TableAccess(
     NAMED_TABLES,
     /** It calls a function or fires a trigger that runs statements. */
     ANY_TABLE
-  }
-
-  public TableAccess(List<TableSchema> tables, @Nullable Modification modification, Reads reads) {
-    this(tables, modification, reads, /* usesSequence= */ false);
   }
 
   public TableAccess(List<TableSchema> tables, @Nullable Modification modification) {

@@ -60,9 +60,6 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   private final Set<WrittenTable> writtenTables = new LinkedHashSet<>(0);
   private boolean lastIsSavepoint = true;
 
-  /** An undone change may have validated rows, which no later write may then precede. */
-  private boolean hasUndoneChanges;
-
   private @Nullable BlockJob job;
 
   BlockChanges(JobClient jobs, Transaction transaction, BlockWorker worker, ColumnRenamer renamer) {
@@ -80,7 +77,10 @@ final class BlockChanges implements StagedChanges, MigrationJob {
       StatementSettings settings,
       Promise<Unit> cancellation) {
     if (job != null) {
-      return bindAndStageChange(binder, settings, cancellation);
+      return Promise.start(
+          () ->
+              stageChange(
+                  getJob().bindChange(history.getLast().view(), binder), settings, cancellation));
     }
     var first = new FirstChange(binder);
     return staging
@@ -117,7 +117,6 @@ final class BlockChanges implements StagedChanges, MigrationJob {
             _ -> {
               history.subList(savepoint, history.size()).clear();
               history.add(restored);
-              hasUndoneChanges = true;
               lastIsSavepoint = true;
 
               return setCatalog(restored.view());
@@ -131,11 +130,6 @@ final class BlockChanges implements StagedChanges, MigrationJob {
     return lock == null
         ? restored
         : new StatementStage(restored, lock).planStatement(Set.of(), renamer).staged();
-  }
-
-  @Override
-  public boolean isAdditive() {
-    return !hasUndoneChanges && history.getLast().additive();
   }
 
   @Override
@@ -198,43 +192,10 @@ final class BlockChanges implements StagedChanges, MigrationJob {
     StagedCatalog unlocked = history.getLast();
     var stage = new StatementStage(unlocked, change);
     return staging
-        .lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), stage.getView(), settings)
+        .lockForDdl(stage.listAlteredTableIds(), stage.getView(), settings)
         .map(_ -> unlocked.listLockedTableIds().equals(history.getLast().listLockedTableIds()))
         .map(isCurrent -> isCurrent ? stage : new StatementStage(history.getLast(), change))
         .then(current -> applyStage(current, settings, cancellation));
-  }
-
-  /** Runs the statement at most twice, since the block is no longer online after the lock. */
-  private Promise<Unit> bindAndStageChange(
-      Function<Catalog, SchemaChange> binder,
-      StatementSettings settings,
-      Promise<Unit> cancellation) {
-    StagedCatalog previous = history.getLast();
-    return Promise.start(
-            () -> stageChange(getJob().bindChange(previous.view(), binder), settings, cancellation))
-        .recover(
-            failure ->
-                // Only a rollback undoes the buffered rows and the replaced keys of a rewrite.
-                staging.canRetryDdl(failure, settings)
-                        && previous
-                            .copyIdsBySourceId()
-                            .equals(history.getLast().copyIdsBySourceId())
-                    ? reverseStatement(previous, settings)
-                        .then(_ -> staging.lockAlteredTables(settings))
-                        .then(_ -> bindAndStageChange(binder, settings, cancellation))
-                    : staging.handleDdlFailure(failure));
-  }
-
-  /** Returns from the catalogs of a failed statement to {@code previous}. */
-  private Promise<Unit> reverseStatement(StagedCatalog previous, StatementSettings settings) {
-    StagedCatalog restored = previous.reserveIdsOf(history.getLast());
-    return getJob()
-        .runBatch(BatchPlan.planReversal(getJob().getPublished(), restored), settings)
-        .map(
-            _ -> {
-              history.set(history.size() - 1, restored);
-              return setCatalog(restored.view());
-            });
   }
 
   private Promise<Unit> applyStage(

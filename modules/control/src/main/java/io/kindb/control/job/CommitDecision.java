@@ -21,7 +21,10 @@ import java.util.function.Consumer;
  * job, so exactly one of them succeeds.
  */
 public record CommitDecision(long jobId, boolean committed) {
-  /** Relation id 8192 is above the buckets of advisory locks, and below the ids of any catalog. */
+  /**
+   * Relation id 8192 is above the buckets of advisory locks, and below the ids of any catalog. 8220
+   * and 8221 may hold unused rows of release 0.5.0.
+   */
   private static final byte[] ROW_KEY = Keys.createRelationPrefix(1, 8_192);
 
   private static final int FORMAT = 1;

@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * @param copyIdsBySourceId for each rewritten table, the table that has taken over its rows
  * @param redefinedTableIds the existing tables with a change that is none of the {@link
  *     AdditiveChanges}
- * @param additive whether {@link AdditiveChanges#isAdditive} holds for all statements so far
  */
 public record StagedCatalog(
     Catalog base,
@@ -47,12 +46,10 @@ public record StagedCatalog(
     Set<Integer> changedTableIds,
     Set<Integer> alteredTableIds,
     Map<Integer, Integer> copyIdsBySourceId,
-    Set<Integer> redefinedTableIds,
-    boolean additive) {
+    Set<Integer> redefinedTableIds) {
   /** Returns the catalogs of a block that has not changed {@code base}. */
   public static StagedCatalog create(Catalog base) {
-    return new StagedCatalog(
-        base, base, base, Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), true);
+    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Set.of(), Map.of(), Set.of());
   }
 
   /**
@@ -69,8 +66,7 @@ public record StagedCatalog(
         changedTableIds,
         alteredTableIds,
         copyIdsBySourceId,
-        redefinedTableIds,
-        additive);
+        redefinedTableIds);
   }
 
   /**

@@ -132,11 +132,6 @@ public final class StatementStage {
     return tableIds;
   }
 
-  /** Returns {@link StagedCatalog#additive} after the statement. */
-  public boolean isAdditive() {
-    return previous.additive() && new AdditiveChanges(previous, schemaChange).isAdditive();
-  }
-
   private Set<Integer> listRedefinedTableIds() {
     Set<Integer> tableIds = new AdditiveChanges(previous, schemaChange).listRedefinedTableIds();
     tableIds.addAll(previous.redefinedTableIds());
@@ -205,8 +200,7 @@ public final class StatementStage {
             listChangedTableIds(),
             listAlteredTableIds(),
             copyIdsBySourceId,
-            listRedefinedTableIds(),
-            isAdditive());
+            listRedefinedTableIds());
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createDeleteOnlyCatalog(), List.of()),

@@ -80,15 +80,6 @@ final class HeldLockSet {
     return locks.stream().anyMatch(lock -> RowLockMode.UPDATE.isBlockedBy(lock.request.mode()));
   }
 
-  /** The same, for the rows of {@code relationId}. */
-  boolean excludesWriters(int relationId) {
-    return locks.stream()
-        .anyMatch(
-            lock ->
-                Keys.getRelationId(lock.request.key()) == relationId
-                    && RowLockMode.UPDATE.isBlockedBy(lock.request.mode()));
-  }
-
   /** Returns the tokens of the partitions in which locks are held. */
   Int2LongMap getTokens() {
     return tokensByPartitionId;

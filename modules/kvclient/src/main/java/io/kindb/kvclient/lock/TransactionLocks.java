@@ -141,11 +141,6 @@ public final class TransactionLocks implements LockRegistry.Member {
     return held.listRelationIds();
   }
 
-  /** Returns whether a lock makes updates of some row of {@code relationId} wait. */
-  public boolean excludesWriters(int relationId) {
-    return held.excludesWriters(relationId);
-  }
-
   @Override
   public LockRegistry.Status getStatus() {
     return new LockRegistry.Status(processId, currentWait);

@@ -149,17 +149,6 @@ public final class Snapshot {
     return retainsCatalog;
   }
 
-  /** Returns a repeatable copy of this global snapshot, which is readable until its own close. */
-  public Snapshot createCopy() {
-    var copy = new Snapshot(gateway, true);
-    copy.timestamp = timestamp;
-    copy.pin = requireNonNull(pin);
-    pin.addOwner(copy);
-    // A leader that takes over before the pin would not have this timestamp.
-    pin.acquire();
-    return copy;
-  }
-
   /**
    * Declares that further reads at the current timestamp only repeat validated ones, so that no
    * later commit is uncertain for them.

@@ -6,7 +6,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,17 +111,21 @@ class BackfillTimestampTest extends TwoClientTestBase {
   }
 
   @Test
-  void concurrentWritesKeepTheirOwnTimestamps() {
+  void onlyALaterWriteKeepsItsOwnTimestamp() {
     otherClient.query("BEGIN; UPDATE tasks SET hours = 0 WHERE id = 1");
     Promise<SqlResult> backfill = client.execute(BACKFILL);
     simulation.runFor(500);
     otherClient.query("COMMIT");
     simulation.await(backfill).requireSuccess();
-    otherClient.query("UPDATE tasks SET hours = 0 WHERE id = 2; INSERT INTO tasks (id) VALUES (0)");
+    Promise<SqlResult> writes =
+        otherClient.execute(
+            "UPDATE tasks SET hours = 0 WHERE id = 2; INSERT INTO tasks (id) VALUES (0)");
+    simulation.runFor(100);
     client.query("COMMIT");
+    simulation.await(writes).requireSuccess();
 
     assertTouchedRows(300);
-    assertThat(client.query("SELECT DISTINCT updated_at FROM " + TOUCHED)).hasSize(3);
+    assertThat(client.query("SELECT DISTINCT updated_at FROM " + TOUCHED)).hasSize(2);
   }
 
   @Test
@@ -177,40 +180,6 @@ class BackfillTimestampTest extends TwoClientTestBase {
     otherClient.query("COMMIT");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO tasks (id, updated_at) VALUES (0, now()) RETURNING updated_at = now()",
-        "UPDATE tasks SET hours = 0 WHERE id = 1; SELECT updated_at = now() FROM tasks WHERE id = 1"
-      })
-  void readOfOwnTimestampsDoesNotWait(String write) {
-    // Otherwise the last query would precede the block, which would repeat its backfill.
-    client.query(BACKFILL.replace("<= 300", "<= 300 RETURNING id"));
-
-    assertThat(otherClient.query("BEGIN;" + write).getLast()).containsExactly(true);
-    assertThat(
-            otherClient
-                .awaitResult("SELECT updated_at FROM tasks WHERE id IN (0, 1, 2)")
-                .getSqlState())
-        .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
-    otherClient.query("ROLLBACK");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"COMMIT", "ALTER TABLE tasks DROP hours; COMMIT"})
-  void transactionThatReadsTimestampsAfterItsWritePrecedesTheBlock(String ending) {
-    client.query(BACKFILL);
-    otherClient.query("BEGIN; UPDATE tasks SET hours = 0 WHERE id = 1");
-    assertThat(countRowsOfOther(TOUCHED)).isOne();
-    Promise<SqlResult> commit = client.execute(ending);
-    simulation.runFor(500);
-    otherClient.query("COMMIT");
-    simulation.await(commit).requireSuccess();
-
-    assertThat(countRows("tasks WHERE minutes = 0")).isOne();
-    assertThat(client.query("SELECT DISTINCT updated_at FROM " + TOUCHED)).hasSize(1);
-  }
-
   @Test
   void cascadeThatDependsOnATimestampFollowsTheBlock() {
     client.query(BACKFILL);
@@ -223,31 +192,14 @@ class BackfillTimestampTest extends TwoClientTestBase {
     assertThat(simulation.await(purge).requireSuccess().getRowCount()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "UPDATE tasks SET hours = 0 WHERE id = 1 AND updated_at = '1999-01-01'",
-        "SELECT updated_at FROM tasks WHERE id = 1; UPDATE tasks SET hours = 0 WHERE id = 1"
-      })
-  void repeatableReadWriterThatReadsATimestampPrecedesTheBlock(String write) {
-    client.query(BACKFILL);
-    otherClient.query("BEGIN ISOLATION LEVEL REPEATABLE READ; %s; COMMIT".formatted(write));
-    client.query("COMMIT");
-
-    assertThat(countRows("tasks WHERE minutes = 0")).isOne();
-  }
-
   @Test
-  void concurrentUndoOfABackfilledRowKeepsItsTimestamp() {
-    client.query(BACKFILL);
+  void undoOfABackfilledRowKeepsItsTimestamp() {
+    client.query(BACKFILL + "COMMIT");
     otherClient.query("DELETE FROM tasks WHERE id = 1");
     Object deleteId =
         otherClient.query("SELECT delete_id FROM kindb.deletes").getFirst().getFirst();
-    Promise<SqlResult> undo =
-        otherClient.execute("SELECT kindb.undo_delete('%s', true)".formatted(deleteId));
-    simulation.runFor(500);
-    client.query("COMMIT");
-    simulation.await(undo).requireSuccess();
+
+    otherClient.query("SELECT kindb.undo_delete('%s', true)".formatted(deleteId));
 
     assertTouchedRows(300);
   }
@@ -279,27 +231,6 @@ class BackfillTimestampTest extends TwoClientTestBase {
         .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
     client.query("COMMIT");
     assertTouchedRows(300);
-  }
-
-  @Test
-  void backfillWithAnIndexedTimestampStaysOnline() {
-    client.query("CREATE INDEX ON tasks (updated_at)");
-    client.query(BACKFILL);
-
-    assertThat(otherClient.awaitResult("UPDATE tasks SET hours = 0 WHERE id = 1").error()).isNull();
-  }
-
-  @Test
-  @ExpectedFailure("the trigger's writes must be in the block's commit, so the UPDATE is buffered")
-  void backfillWithAnAuditTriggerStaysOnline() {
-    client.query(
-        """
-        CREATE TABLE audits (task_id int);
-        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audits VALUES (NEW.id); RETURN NEW; END';
-        CREATE TRIGGER audit AFTER UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION audit()""");
-    client.query(BACKFILL);
-
-    assertThat(otherClient.awaitResult("UPDATE tasks SET hours = 0 WHERE id = 1").error()).isNull();
   }
 
   @Test

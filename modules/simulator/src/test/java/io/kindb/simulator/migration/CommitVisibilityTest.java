@@ -143,7 +143,7 @@ class CommitVisibilityTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE invoices ADD note text; UPDATE invoices SET note = 'a'",
+        "ALTER TABLE invoices ADD note text DEFAULT 'a'",
         "CREATE INDEX ON invoices (amount); ALTER TABLE invoices ADD CHECK (amount > 0), ALTER amount SET NOT NULL",
         "CREATE INDEX ON invoices (project_id); CREATE TABLE notes (id int REFERENCES invoices)"
       })

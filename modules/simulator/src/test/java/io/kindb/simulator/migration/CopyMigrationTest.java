@@ -156,15 +156,6 @@ class CopyMigrationTest {
       delimiter = '|',
       textBlock =
           """
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks ALTER id TYPE text; ALTER TABLE tasks DROP points
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks DROP points; ALTER TABLE tasks ALTER id TYPE text
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | SAVEPOINT s; ALTER TABLE tasks ALTER id TYPE text; ROLLBACK TO s; ALTER TABLE tasks DROP points
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks RENAME points TO old; ALTER TABLE tasks RENAME score TO points
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks ALTER points TYPE text USING score
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | UPDATE tasks SET points = NULL
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points WHERE points > 1 RETURNING score | ALTER TABLE tasks DROP points
-          ALTER TABLE tasks ADD score int DEFAULT 0; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks ALTER score DROP DEFAULT
-          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score | ALTER TABLE tasks DROP CONSTRAINT tasks_project_id_fkey
           SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT FROM projects; ALTER TABLE tasks RENAME TO old | CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE tasks RENAME TO old; SELECT 1 | LOCK TABLE old; CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           """)
@@ -196,12 +187,12 @@ class CopyMigrationTest {
       migration.query("BEGIN; ALTER TABLE items ADD copy int");
       Promise<SqlResult> backfill = migration.execute("UPDATE items SET copy = value");
       simulation.runFor(round / 2 % 8);
-      other.query("UPDATE items SET value = %d WHERE %s".formatted(round, condition));
+      Promise<SqlResult> update =
+          other.execute("UPDATE items SET value = %d WHERE %s".formatted(round, condition));
       simulation.await(backfill).requireSuccess();
-      migration.awaitResult("ALTER TABLE items DROP value; ALTER TABLE items RENAME copy TO value");
-      migration.awaitResult("COMMIT");
-      // Without a later column, the next backfill would be a retry, which locks its table.
-      migration.query("ALTER TABLE items ADD unused int; ALTER TABLE items DROP unused");
+      migration.query(
+          "ALTER TABLE items DROP value; ALTER TABLE items RENAME copy TO value; COMMIT");
+      simulation.await(update).requireSuccess();
 
       assertThat(other.query("SELECT value FROM items WHERE " + condition))
           .as("round=%d", round)
@@ -256,8 +247,7 @@ class CopyMigrationTest {
       })
   void additiveBlockCommitsBesideWriters(String ending) {
     migration.query("CREATE TABLE versions (number int); INSERT INTO versions VALUES (1)");
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD score int DEFAULT 0; UPDATE tasks SET score = points");
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int DEFAULT 0");
     other.query("UPDATE tasks SET points = 2 WHERE id = 1; INSERT INTO tasks VALUES (0, 0, 1)");
     migration.query(ending + "; COMMIT");
 
@@ -309,35 +299,28 @@ class CopyMigrationTest {
         BEGIN; ALTER TABLE tasks ADD score int, ADD code varchar(1);
         ALTER TABLE tasks ALTER score TYPE bigint, ALTER code TYPE text; CREATE INDEX ON tasks (score, code);
         UPDATE tasks SET score = points * 10000000000, code = 'long'""");
-    other.query("UPDATE tasks SET points = points + 1 WHERE id = 1");
-    other.query("INSERT INTO tasks VALUES (3, 3, 3) ON CONFLICT (id) DO UPDATE SET points = 3");
-    Promise<SqlResult> keyChange =
-        other.execute("UPDATE tasks SET id = 0, project_id = 5 WHERE id = 2");
+    Promise<SqlResult> writes =
+        other.execute(
+            """
+        UPDATE tasks SET points = points + 1 WHERE id = 1;
+        INSERT INTO tasks VALUES (3, 3, 3) ON CONFLICT (id) DO UPDATE SET points = 3;
+        UPDATE tasks SET id = 0, project_id = 5 WHERE id = 2""");
     simulation.runFor(500);
     migration.query("COMMIT");
-    simulation.await(keyChange).requireSuccess();
+
+    simulation.await(writes).requireSuccess();
 
     assertThat(
             other.query("SELECT count(*) FROM tasks WHERE score = 10000000000 AND code = 'long'"))
         .containsExactly(List.of(TASK_COUNT));
   }
 
-  @Test
-  void rowInsertedAfterTheBackfillFailsSetNotNull() {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING score");
-    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
-
-    assertThat(migration.awaitResult("ALTER TABLE tasks ALTER score SET NOT NULL").getSqlState())
-        .isEqualTo(SqlState.NOT_NULL_VIOLATION);
-    migration.query("ROLLBACK");
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void uncommittedInsertDoesNotEscapeSetNotNull(boolean commitsFirst) {
-    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int");
     other.query("BEGIN; INSERT INTO tasks VALUES (0, 0, 1)");
+    migration.query("UPDATE tasks SET score = points");
     migration.query("ALTER TABLE tasks ALTER score SET NOT NULL");
     Promise<SqlResult> early = commitsFirst ? other.execute("COMMIT") : null;
     simulation.runFor(500);

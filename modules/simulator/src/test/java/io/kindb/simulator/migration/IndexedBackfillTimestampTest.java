@@ -42,9 +42,8 @@ class IndexedBackfillTimestampTest extends BackfillTimestampTest {
   @Test
   void partialIndexGetsTheTimestamps() {
     client.query("CREATE INDEX ON tasks (hours) WHERE updated_at > '1999-01-01 00:00+00'");
-    client.query(BACKFILL);
+    client.query(BACKFILL + "COMMIT");
     otherClient.query("UPDATE tasks SET hours = 2 WHERE id IN (1, 400)");
-    client.query("COMMIT");
 
     assertThat(countRows("tasks WHERE hours = 2 AND updated_at > '1999-01-01 00:00+00'"))
         .isEqualTo(3);
@@ -61,8 +60,8 @@ class IndexedBackfillTimestampTest extends BackfillTimestampTest {
     simulation.runFor(2_000);
     client.query(
         BACKFILL + "CREATE INDEX ON tasks (updated_at, hours); DROP INDEX tasks_updated_at_idx");
-    otherClient.query("UPDATE tasks SET project_id = 2 WHERE id = 0; COMMIT");
     client.query(ending);
+    otherClient.query("UPDATE tasks SET project_id = 2 WHERE id = 0; COMMIT");
 
     assertThat(countRows("tasks WHERE updated_at = '%s'::timestamptz(0)".formatted(startTime)))
         .isOne();

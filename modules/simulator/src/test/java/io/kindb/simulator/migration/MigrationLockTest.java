@@ -208,7 +208,7 @@ class MigrationLockTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE tasks ADD code int; UPDATE tasks SET code = id; ALTER TABLE tasks ADD UNIQUE (code); ALTER TABLE tasks ALTER points TYPE bigint",
+        "ALTER TABLE tasks ADD code int; ALTER TABLE tasks ADD UNIQUE (code); ALTER TABLE tasks ALTER points TYPE bigint",
         "ALTER TABLE projects DROP name; SAVEPOINT s; ALTER TABLE tasks ADD code int; SELECT * FROM tasks; ROLLBACK TO s"
       })
   void bufferedInsertSurvivesABlockThatKeepsItsTable(String change) {
@@ -331,11 +331,13 @@ class MigrationLockTest {
   }
 
   private void assertWriteFails(String copy, String write, String replacement) {
-    migration.query("BEGIN; " + copy);
     holder.query("BEGIN; " + write);
-    migration.query(replacement + "; COMMIT");
+    Promise<SqlResult> block =
+        migration.execute("BEGIN; %s; %s; COMMIT".formatted(copy, replacement));
+    simulation.runFor(10_000);
 
     assertThat(holder.awaitResult("COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.DEADLOCK_DETECTED);
+    simulation.await(block).requireSuccess();
   }
 }

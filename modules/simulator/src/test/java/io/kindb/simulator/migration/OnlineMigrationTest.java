@@ -46,24 +46,31 @@ class OnlineMigrationTest {
   }
 
   @Test
-  void backfillOfNewColumnLocksNoRowAndLosesNoUpdate() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD origin_id int");
-    Promise<SqlResult> backfill = migration.execute("UPDATE tasks SET origin_id = project_id");
+  void backfillInBatchesOutsideABlockLosesNoUpdate() {
+    other.query("SET lock_timeout = '1s'");
+    migration.query("ALTER TABLE tasks ADD origin_id int");
     long updateCount = 0;
-    while (!backfill.isDone()) {
-      updateCount +=
-          other
-              .awaitResult("UPDATE tasks SET points = points + 1 WHERE id IN (1, 501, 1001, 2001)")
-              .requireSuccess()
-              .getRowCount();
-    }
-    assertThat(backfill.getValue().requireSuccess().getRowCount()).isEqualTo(TASK_COUNT);
+    long filledCount;
+    do {
+      Promise<SqlResult> batch =
+          migration.execute(
+              "UPDATE tasks SET origin_id = project_id WHERE id IN (SELECT id FROM tasks WHERE origin_id IS NULL LIMIT 500)");
+      while (!batch.isDone()) {
+        updateCount +=
+            other
+                .awaitResult(
+                    "UPDATE tasks SET points = points + 1 WHERE id IN (1, 501, 1001, 2001)")
+                .requireSuccess()
+                .getRowCount();
+      }
+      filledCount = batch.getValue().requireSuccess().getRowCount();
+    } while (filledCount > 0);
     other.query(
         "UPDATE tasks SET points = points + 1 WHERE id = 1; DELETE FROM projects WHERE id = 0");
     migration.query(
         """
         ALTER TABLE tasks ALTER origin_id SET NOT NULL, ADD FOREIGN KEY (origin_id) REFERENCES projects;
-        CREATE INDEX ON tasks (origin_id, points); COMMIT""");
+        CREATE INDEX ON tasks (origin_id, points)""");
 
     long remainingCount = TASK_COUNT - TASK_COUNT / 10;
     assertThat(other.query("SELECT count(*), sum(points) FROM tasks WHERE origin_id = project_id"))
@@ -172,10 +179,10 @@ class OnlineMigrationTest {
   }
 
   /**
-   * The delete commits after the backfill's snapshot, and before its first reference to that user.
+   * The delete begins after the backfill's snapshot, and before its first reference to that user.
    */
   @Test
-  void backfillIsEvaluatedAgainForRowsWhoseParentIsDeletedMeanwhile() {
+  void deleteOfAParentDuringTheBackfillClearsTheNewReference() {
     migration.query(
         """
         CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2);
@@ -187,10 +194,10 @@ class OnlineMigrationTest {
         migration.execute(
             "UPDATE tasks SET reviewer_id = assignee_id WHERE id <> 7 OR pg_sleep(1) IS NOT NULL");
     simulation.runFor(500);
-    other.query("DELETE FROM users WHERE id = 2");
+    Promise<SqlResult> delete = other.execute("DELETE FROM users WHERE id = 2");
     assertThat(simulation.await(backfill).requireSuccess().getRowCount()).isEqualTo(TASK_COUNT);
     migration.query("COMMIT");
-
+    simulation.await(delete).requireSuccess();
     assertThat(other.query("SELECT id FROM tasks WHERE reviewer_id IS NULL"))
         .containsExactly(List.of(7L));
   }

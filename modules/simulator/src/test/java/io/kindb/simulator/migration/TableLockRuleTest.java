@@ -16,16 +16,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A block keeps its altered tables online for one backfill, and locks them for any other access.
- */
+/** A block locks its altered tables when it first uses an existing table. */
 class TableLockRuleTest extends TwoClientTestBase {
   private static final String BEGIN = "BEGIN; ALTER TABLE tasks ADD first int, ADD second int;";
   private static final String FIRST_BACKFILL = "UPDATE tasks SET first = points;";
-
-  /** Its client has received the values, so a later lock cannot repeat it. */
-  private static final String RETURNING_BACKFILL =
-      "UPDATE tasks SET first = points RETURNING first;";
 
   private static final String SECOND_BACKFILL = "UPDATE tasks SET second = points;";
   private static final String UPDATE = "UPDATE tasks SET points = points + 100 WHERE id = 1;";
@@ -73,7 +67,7 @@ class TableLockRuleTest extends TwoClientTestBase {
         "INSERT INTO projects VALUES (5) ON CONFLICT (id) DO UPDATE SET id = 50");
   }
 
-  static List<String> listLockingEndings() {
+  static List<String> listEndings() {
     return List.of(
         SECOND_BACKFILL,
         "LOCK TABLE tasks;" + SECOND_BACKFILL,
@@ -91,19 +85,11 @@ class TableLockRuleTest extends TwoClientTestBase {
   @ValueSource(
       strings = {
         "ALTER TABLE tasks DROP project_id; CREATE INDEX ON tasks (points)",
-        FIRST_BACKFILL,
-        "UPDATE tasks SET first = 1 WHERE id = 5",
-        "UPDATE tasks SET first = 1 RETURNING id",
-        "ALTER TABLE tasks ADD owner_id int REFERENCES projects; UPDATE tasks SET owner_id = p.id FROM projects p WHERE p.id = project_id",
-        "INSERT INTO versions VALUES (1);" + FIRST_BACKFILL + "INSERT INTO versions VALUES (2)",
-        "UPDATE versions SET number = 1;" + FIRST_BACKFILL + "UPDATE versions SET number = 2",
-        FIRST_BACKFILL + "SELECT FROM versions; DELETE FROM versions",
-        FIRST_BACKFILL
-            + "ALTER TABLE tasks ALTER first SET NOT NULL, DROP second; CREATE INDEX ON tasks (first)",
-        FIRST_BACKFILL + "ANALYZE tasks; EXPLAIN SELECT FROM tasks; EXPLAIN DELETE FROM tasks",
-        FIRST_BACKFILL + "UPDATE projects SET name = 'a' WHERE id = 5",
-        FIRST_BACKFILL
-            + "CREATE TABLE notes (task_id int REFERENCES tasks); INSERT INTO notes VALUES (5)"
+        "INSERT INTO versions VALUES (1)",
+        "UPDATE versions SET number = 1; DELETE FROM versions",
+        "ALTER TABLE tasks ALTER points SET NOT NULL, ALTER first SET DEFAULT 1, ADD CHECK (points > 0)",
+        "ANALYZE tasks; EXPLAIN SELECT FROM tasks; EXPLAIN DELETE FROM tasks",
+        "CREATE TABLE notes (task_id int REFERENCES tasks); INSERT INTO notes VALUES (5)"
       })
   void blockStaysOnline(String statements) {
     client.query(BEGIN + statements);
@@ -116,77 +102,20 @@ class TableLockRuleTest extends TwoClientTestBase {
   @MethodSource("listAccesses")
   @ValueSource(
       strings = {
-        "ALTER TABLE tasks RENAME project_id TO owner_id;" + FIRST_BACKFILL,
-        "ALTER TABLE tasks ALTER first SET DEFAULT 1;" + FIRST_BACKFILL,
-        "CREATE OR REPLACE FUNCTION count_tasks() RETURNS bigint LANGUAGE sql AS 'SELECT 0::bigint';"
-            + FIRST_BACKFILL,
+        FIRST_BACKFILL,
+        "UPDATE tasks SET first = 1 WHERE id = 5",
+        "UPDATE versions SET number = 1;" + FIRST_BACKFILL,
         "SELECT FROM versions",
         "INSERT INTO versions SELECT id FROM projects",
         "UPDATE projects SET name = 'a'",
         "DO 'BEGIN PERFORM count_tasks(); END'"
       })
-  void otherFirstAccessLocksTheTable(String access) {
+  void firstAccessLocksTheTable(String access) {
     client.query(BEGIN + access);
     assertWaits(UPDATE);
     assertThat(countRows("tasks")).isEqualTo(100);
     client.query("COMMIT");
     otherClient.query(UPDATE);
-  }
-
-  @ParameterizedTest
-  @MethodSource({"listAccesses", "listLockingEndings"})
-  void lockAfterAnOnlineBackfillFailsOnlyAfterAWrite(String ending) {
-    for (String write :
-        List.of(
-            UPDATE,
-            "INSERT INTO tasks VALUES (0)",
-            "DELETE FROM tasks WHERE id = 2",
-            "DELETE FROM projects WHERE id = 3")) {
-      client.query(BEGIN + RETURNING_BACKFILL);
-      otherClient.query(write);
-      assertLockIsTooLate(ending);
-      client.query("ROLLBACK");
-      // Without a later column, the next backfill would be a retry, which locks its table.
-      client.query("ALTER TABLE tasks ADD unused int; ALTER TABLE tasks DROP unused");
-    }
-    client.query(BEGIN + RETURNING_BACKFILL);
-    otherClient.query("INSERT INTO projects VALUES (10)");
-    client.query(ending);
-    assertWaits(UPDATE);
-    client.query("COMMIT");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "DELETE FROM versions",
-        "SELECT FROM versions",
-        "TRUNCATE versions",
-        "DROP TABLE versions",
-        "LOCK TABLE versions; DELETE FROM versions",
-        "ALTER TABLE tasks DROP points; DELETE FROM versions"
-      })
-  void writeToATableThatTheBackfillHasReadIsDetected(String ending) {
-    client.query(
-        BEGIN + "UPDATE tasks SET first = number FROM versions WHERE number = id RETURNING first");
-    otherClient.query("INSERT INTO versions VALUES (2)");
-    assertLockIsTooLate(ending);
-  }
-
-  @Test
-  void readAfterTheBackfillSeesNoPartOfAMissedTransaction() {
-    client.query(BEGIN + RETURNING_BACKFILL);
-    otherClient.query("INSERT INTO versions VALUES (2);" + UPDATE);
-    assertLockIsTooLate("SELECT FROM versions");
-  }
-
-  @Test
-  void readOfAChangedTableLocksAnUnchangedBackfill() {
-    client.query(BEGIN + RETURNING_BACKFILL);
-    otherClient.query("INSERT INTO versions VALUES (2)");
-    assertThat(client.query("SELECT FROM versions")).hasSize(1);
-    assertWaits(UPDATE);
-    client.query("COMMIT");
   }
 
   @Test
@@ -197,28 +126,6 @@ class TableLockRuleTest extends TwoClientTestBase {
     simulation.runFor(1_000);
     otherClient.query("COMMIT");
     assertThat(simulation.await(read).requireSuccess().rows()).hasSize(1);
-  }
-
-  @Test
-  void writeThatTheBackfillOverwritesIsDetected() {
-    client.query(BEGIN);
-    Promise<SqlResult> backfill =
-        client.execute(
-            "UPDATE tasks SET first = points WHERE id <> 1 OR pg_sleep(1) IS NOT NULL RETURNING first");
-    simulation.runFor(500);
-    otherClient.query(UPDATE);
-    simulation.await(backfill).requireSuccess();
-    assertLockIsTooLate("ALTER TABLE tasks DROP points");
-  }
-
-  @Test
-  void rollbackToASavepointDoesNotForgetTheWrite() {
-    client.query(BEGIN + RETURNING_BACKFILL + "SAVEPOINT s");
-    otherClient.query(UPDATE);
-    assertLockIsTooLate("SELECT FROM tasks");
-    assertLockIsTooLate("ROLLBACK TO s; ALTER TABLE tasks DROP points");
-    client.query("ROLLBACK TO s; COMMIT");
-    assertThat(countRows("tasks WHERE points = 101 AND first = 1")).isEqualTo(1);
   }
 
   @Test
@@ -233,11 +140,9 @@ class TableLockRuleTest extends TwoClientTestBase {
   }
 
   @Test
-  void backfillWhoseDdlIsRolledBackIsNotVerified() {
+  void lockEndsWithTheRollbackOfTheBackfillsDdl() {
     client.query(
-        "BEGIN; SAVEPOINT s; ALTER TABLE tasks ADD first int;"
-            + RETURNING_BACKFILL
-            + "ROLLBACK TO s");
+        "BEGIN; SAVEPOINT s; ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL + "ROLLBACK TO s");
     otherClient.query(UPDATE);
     client.query("ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL + "COMMIT");
     assertThat(countRows("tasks WHERE first = points")).isEqualTo(100);
@@ -275,9 +180,8 @@ class TableLockRuleTest extends TwoClientTestBase {
     assertThat(client.query("FETCH counts")).containsExactly(List.of(100L));
   }
 
-  /** The writer holds its row for longer than a batch waits. */
   @Test
-  void onlineBackfillSeesNothingOfATransactionThatItAwaits() {
+  void backfillSeesAllOfATransactionThatItAwaits() {
     client.query(BEGIN);
     otherClient.query("BEGIN; INSERT INTO tasks VALUES (0, 0, 102);" + UPDATE);
     Promise<SqlResult> backfill = client.execute(FIRST_BACKFILL);
@@ -286,7 +190,7 @@ class TableLockRuleTest extends TwoClientTestBase {
     simulation.await(backfill).requireSuccess();
     client.query("COMMIT");
     assertThat(otherClient.query("SELECT points, first FROM tasks WHERE id < 3 ORDER BY id"))
-        .hasToString("[[102, null], [101, 1], [2, 2]]");
+        .hasToString("[[102, 102], [101, 101], [2, 2]]");
   }
 
   @Test
@@ -304,26 +208,11 @@ class TableLockRuleTest extends TwoClientTestBase {
     assertThat(countRows("tasks WHERE second = points")).isEqualTo(3_100);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE OR REPLACE VIEW \"Rates\" AS SELECT 2 AS rate",
-        "CREATE OR REPLACE VIEW base_rates AS SELECT 2 AS rate",
-        "CREATE SCHEMA other; CREATE VIEW other.base_rates AS SELECT 2 AS rate",
-        "CREATE FUNCTION get_rate(int) RETURNS int LANGUAGE sql AS 'SELECT 2'"
-      })
-  void changeOfWhatATriggerUsesIsNotAdditive(String change) {
-    createRateTrigger();
-    client.query(BEGIN + RETURNING_BACKFILL);
-    otherClient.query("INSERT INTO tasks VALUES (0)");
-    assertLockIsTooLate(change);
-  }
-
   @Test
   void writeThatReadsAReplacedViewPrecedesOrFollowsTheBlock() {
     client.query("CREATE VIEW rates AS SELECT 1 AS rate");
-    client.query(BEGIN + FIRST_BACKFILL);
     otherClient.query("INSERT INTO tasks SELECT 0, 0, rate FROM rates");
+    client.query(BEGIN + FIRST_BACKFILL);
     client.query("CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate");
     Promise<SqlResult> insert =
         otherClient.execute("INSERT INTO tasks SELECT -1, 0, rate FROM rates");
@@ -344,20 +233,6 @@ class TableLockRuleTest extends TwoClientTestBase {
     client.query("COMMIT");
   }
 
-  @Test
-  void changeOfWhatNoTriggerUsesIsAdditive() {
-    createRateTrigger();
-    client.query(BEGIN + FIRST_BACKFILL);
-    otherClient.query("INSERT INTO tasks VALUES (0, 0, 1)");
-    client.query(
-        """
-        CREATE VIEW report AS SELECT id, first FROM tasks;
-        CREATE FUNCTION count_tasks(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
-        COMMIT""");
-
-    assertThat(countRows("report WHERE first IS NULL")).isEqualTo(1);
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -366,18 +241,9 @@ class TableLockRuleTest extends TwoClientTestBase {
         BEGIN + FIRST_BACKFILL + "UPDATE versions SET number = 7",
         "BEGIN;" + INSERT_VERSION + "ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL
       })
-  void writeThatTheBackfillMissesReadsTheBlocksRows(String block) {
+  void writeAfterTheBackfillReadsTheBlocksRows(String block) {
     client.query("INSERT INTO versions VALUES (1)");
     client.query(block);
-    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
-    assertThat(
-            otherClient.awaitResult("INSERT INTO tasks SELECT 200, max(id) FROM projects").error())
-        .isNull();
-    assertThat(
-            otherClient
-                .awaitResult("INSERT INTO projects SELECT 10 + max(number) FROM versions")
-                .error())
-        .isNull();
     Promise<SqlResult> insert = otherClient.execute(INSERT_DEPENDENT_TASK);
     simulation.runFor(500);
     client.query("COMMIT");
@@ -393,7 +259,7 @@ class TableLockRuleTest extends TwoClientTestBase {
         "INSERT INTO tasks VALUES (0, 0, get_version())",
         "BEGIN; INSERT INTO tasks VALUES (0); UPDATE tasks SET points = (SELECT max(number) FROM versions) WHERE id = 0; COMMIT"
       })
-  void triggerOrLaterStatementOfAMissedWriteReadsTheBlocksRows(String write) {
+  void triggerOrLaterStatementOfAWriteReadsTheBlocksRows(String write) {
     client.query(
         """
         CREATE FUNCTION get_version() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(number) FROM versions';
@@ -409,81 +275,15 @@ class TableLockRuleTest extends TwoClientTestBase {
   }
 
   @Test
-  void blockCannotWriteATableThatAMissedWriteHasRead() {
-    client.query(BEGIN + RETURNING_BACKFILL);
-    otherClient.query(INSERT_DEPENDENT_TASK);
-
-    assertThat(client.awaitResult(INSERT_VERSION).getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-  }
-
-  @Test
-  void claimOfTheWritersEndsWithTheBlock() {
-    client.query(BEGIN + FIRST_BACKFILL);
-    otherClient.query(INSERT_DEPENDENT_TASK);
-    client.query("ROLLBACK");
-
-    client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION);
-    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        INSERT_VERSION,
-        SECOND_BACKFILL,
-        "ALTER TABLE tasks ALTER first SET DEFAULT 0",
-        "ALTER TABLE tasks ALTER first SET NOT NULL",
-        "ALTER TABLE tasks ADD CHECK (first IS NOT NULL)",
-        "ALTER TABLE tasks DROP project_id"
-      })
-  void retryOfABlockThatConcurrentWritesHaveFailedLocksItsTable(String laterStatement) {
-    client.query("INSERT INTO versions VALUES (1)");
-    client.query(BEGIN + RETURNING_BACKFILL);
-    otherClient.query(INSERT_DEPENDENT_TASK);
-    assertThat(client.awaitResult(laterStatement).error()).isNotNull();
-    client.query("ROLLBACK");
-
-    otherClient.query(BEGIN + FIRST_BACKFILL);
-    client.query("SET lock_timeout = '1s'");
-    assertThat(client.awaitResult(UPDATE).getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
-    otherClient.query(laterStatement + "; COMMIT");
-
-    // The next migration is online again.
-    client.query("BEGIN; ALTER TABLE tasks ADD third int; UPDATE tasks SET third = 1");
-    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
-  }
-
-  @Test
-  void retryOfASlowBlockStaysOnline() {
-    client.query(BEGIN + RETURNING_BACKFILL);
-    otherClient.query(UPDATE);
-    simulation.runFor(31_000);
-    assertThat(client.awaitResult(SECOND_BACKFILL).getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-    client.query("ROLLBACK");
-
-    client.query(BEGIN + FIRST_BACKFILL);
-    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
-  }
-
-  @Test
-  void backfillLocksItsTableIfWritersReadWhatTheBlockHasWritten() {
-    client.query(BEGIN + INSERT_VERSION);
-    otherClient.query(INSERT_DEPENDENT_TASK);
-    client.query(FIRST_BACKFILL);
-
-    assertThat(otherClient.awaitResult(UPDATE).getSqlState())
-        .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
-  }
-
-  @Test
   void openTransactionThatPrecedesTheBlockCannotCommitAMissedWriteWithAnOutdatedRead() {
     otherClient.query("BEGIN;" + INSERT_DEPENDENT_TASK);
     client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION);
 
-    assertThat(otherClient.awaitResult("COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    Promise<SqlResult> commit = otherClient.execute("COMMIT");
+    simulation.runFor(100);
+    client.query("COMMIT");
+
+    assertThat(simulation.await(commit).getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   @ParameterizedTest
@@ -493,28 +293,6 @@ class TableLockRuleTest extends TwoClientTestBase {
     client.query(BEGIN + FIRST_BACKFILL + INSERT_VERSION + ending);
 
     assertThat(otherClient.awaitResult("COMMIT").getSqlState()).isEqualTo(expectedState);
-  }
-
-  private void createRateTrigger() {
-    client.query(
-        """
-        CREATE VIEW base_rates AS SELECT 1 AS rate;
-        CREATE VIEW "Rates" AS SELECT rate FROM base_rates;
-        CREATE FUNCTION get_rate(numeric) RETURNS int LANGUAGE sql AS 'SELECT rate FROM "Rates"';
-        CREATE FUNCTION set_points() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.points := GET_RATE(NEW.id); RETURN NEW; END';
-        CREATE TRIGGER set_points BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION set_points()""");
-  }
-
-  @Test
-  void backfillWithATimestampTriggerStaysOnline() {
-    client.query(
-        """
-        ALTER TABLE tasks ADD updated_at timestamptz;
-        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
-        CREATE TRIGGER touch BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION touch()""");
-    client.query(BEGIN + FIRST_BACKFILL);
-
-    assertThat(otherClient.awaitResult(UPDATE).error()).isNull();
   }
 
   @ParameterizedTest

@@ -53,10 +53,6 @@ public final class BindContext {
 
   private static final int MAX_REBINDING_COUNT = 5000;
 
-  private static final Set<QualifiedName> SEQUENCE_VALUE_VIEWS =
-      Set.of(
-          new QualifiedName("pg_catalog", "pg_sequences"), new QualifiedName("kindb", "sequences"));
-
   private final FunctionRegistry functions;
   private final SystemRelations systemRelations;
   private final ParameterTypes parameterTypes;
@@ -78,10 +74,7 @@ public final class BindContext {
   private final IdentityHashMap<BoundExpression, UnlockedReads.TableColumnId>
       unlockedColumnsByValue = new IdentityHashMap<>();
   private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
-  private final Set<Integer> timestampTableIds = new HashSet<>(0);
-  private final WholeRowUses wholeRows = new WholeRowUses(this::getSchema);
   private boolean readsUnlockedRows;
-  private boolean readsSequenceValues;
   private int effectCount;
   private boolean changesSettings;
 
@@ -233,21 +226,7 @@ public final class BindContext {
   @Nullable VirtualTable findSystemTable(QualifiedName name) {
     VirtualTable table = systemRelations.findTable(name);
     usesTables |= table != null && table.isStreamed();
-    readsSequenceValues |= table != null && SEQUENCE_VALUE_VIEWS.contains(table.getName());
     return table;
-  }
-
-  public boolean readsSequenceValues() {
-    return readsSequenceValues;
-  }
-
-  WholeRowUses getWholeRows() {
-    return wholeRows;
-  }
-
-  /** See {@link WholeRowUses}. */
-  public boolean copiesIncompleteRows() {
-    return wholeRows.copiesIncompleteRows();
   }
 
   /** What a view reads needs no privilege of the user's. */
@@ -322,20 +301,7 @@ public final class BindContext {
     }
   }
 
-  /** Returns the tables of which the statement names a column that a timestamp trigger assigns. */
-  public Set<Integer> listTimestampTableIds() {
-    return Set.copyOf(timestampTableIds);
-  }
-
   void recordColumnUse(OutputColumn column) {
-    Schema schema = findUsedSchema();
-    TableSchema table = schema == null ? null : schema.findTable(column.tableId());
-    if (table != null
-        && table.getTable().triggers().stream()
-            .anyMatch(
-                trigger -> trigger.timestampColumnIds().contains(column.columnNumber() - 1))) {
-      timestampTableIds.add(table.getId());
-    }
 
     UnlockedReads.TableColumnId id = unlockedColumnsByValue.get(column.value());
     if (id != null) {

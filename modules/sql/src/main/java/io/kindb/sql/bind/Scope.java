@@ -186,7 +186,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   OutputColumn resolveColumn(Expression.ColumnReference reference) {
     OutputColumn column = resolveColumnOrRow(reference);
     environment.context().updateResolvedNames(names -> names.recordReference(reference, this));
-    return getWholeRows().recordValue(column);
+    return column;
   }
 
   private OutputColumn resolveColumnOrRow(Expression.ColumnReference reference) {
@@ -262,14 +262,14 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   OutputColumn resolveRow(Expression.Star star, QualifiedName table) {
     BoundExpression variable = findRowVariable(table);
     if (variable != null) {
-      return getWholeRows().recordValue(OutputColumn.of(table.name(), variable));
+      return OutputColumn.of(table.name(), variable);
     }
     OutputColumn row = findRow(table);
     if (row == null) {
       throw createMissingRelationError(table);
     }
     environment.context().updateResolvedNames(names -> names.recordRow(star, table, this));
-    return getWholeRows().recordValue(row);
+    return row;
   }
 
   /** Returns the whole row of the item {@code name}, here or in an enclosing query. */
@@ -299,7 +299,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     }
     BoundExpression variable = findRowVariable(star.table());
     if (variable != null) {
-      return getWholeRows().recordStar(VariableBinder.listFields(variable));
+      return VariableBinder.listFields(variable);
     }
     Relation relation = findRelation(star.table());
     if (relation != null) {
@@ -313,11 +313,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
 
   private List<OutputColumn> recordUses(List<OutputColumn> usedColumns) {
     usedColumns.forEach(environment.context()::recordColumnUse);
-    return getWholeRows().recordStar(usedColumns);
-  }
-
-  private WholeRowUses getWholeRows() {
-    return environment.context().getWholeRows();
+    return usedColumns;
   }
 
   static @Nullable OutputColumn findUniqueColumn(List<OutputColumn> candidates, String name) {

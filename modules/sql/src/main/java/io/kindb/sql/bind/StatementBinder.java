@@ -103,12 +103,6 @@ public final class StatementBinder {
   }
 
   BoundStatement planWrite(Environment enclosing, DmlStatement statement) {
-    return context
-        .getWholeRows()
-        .bindClauses(/* isWriteInput= */ true, () -> planWriteClauses(enclosing, statement));
-  }
-
-  private BoundStatement planWriteClauses(Environment enclosing, DmlStatement statement) {
     Environment environment = enclosing.addCommonTables(statement.with());
     // A write that does not read its row must be the only one of its statement.
     boolean returnsRows = !statement.returning().isEmpty() || !context.getWriteItems().isEmpty();
@@ -133,11 +127,7 @@ public final class StatementBinder {
   }
 
   private List<OutputColumn> bindReturning(DmlStatement statement, Scope scope) {
-    return context
-        .getWholeRows()
-        .bindClauses(
-            /* isWriteInput= */ false,
-            () -> new ClauseBinder(scope, "RETURNING").bindItems(statement.returning()));
+    return new ClauseBinder(scope, "RETURNING").bindItems(statement.returning());
   }
 
   private BoundStatement planReturning(Command command, DmlStatement statement, BoundWrite write) {

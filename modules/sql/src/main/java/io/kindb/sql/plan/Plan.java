@@ -17,17 +17,14 @@ import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineUse;
-import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.statistics.StatisticsView;
 import io.kindb.sql.type.SqlType;
-import io.kindb.transaction.RowReads;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.UnlockedReads;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * @param usesTables whether the statement names a stored table
  * @param changesSettings whether the statement calls {@code set_config}
  * @param tables the stored tables that are no system relations
- * @param timestampTableIds those of which it names a column that a timestamp trigger assigns
- * @param copiesIncompleteRows whether it writes from whole rows that lack an unpublished column
- * @param readsSequenceValues whether it names a system relation with the last values of sequences
  * @param routines null if the statement calls no stored function and fires no trigger
  * @param statistics null if other statistics would give the same plan
  */
@@ -68,9 +62,6 @@ public record Plan(
     List<Grant> requiredGrants,
     int lockingClauseCount,
     UnlockedReads unlockedReads,
-    Set<Integer> timestampTableIds,
-    boolean copiesIncompleteRows,
-    boolean readsSequenceValues,
     @Nullable StatisticsView statistics,
     @Nullable RoutineUse routines) {
   /**
@@ -116,14 +107,6 @@ public record Plan(
     return routines != null && routines.needsBlock();
   }
 
-  /** Declares the columns that another session's open block may change or add. */
-  public void recordColumnReads(RowReads reads) {
-    reads.recordTimestampReads(timestampTableIds);
-    if (copiesIncompleteRows) {
-      reads.recordIncompleteCopy();
-    }
-  }
-
   public TableAccess describeAccess() {
     if (routines == null) {
       return describeOwnAccess();
@@ -137,7 +120,7 @@ public record Plan(
     TableAccess access = update == null ? describeNestedAccess() : describeOwnAccess();
     return update == null || access.modification() == null
         ? access
-        : new TableAccess(access.tables(), update, access.reads(), access.usesSequence());
+        : new TableAccess(access.tables(), update, access.reads());
   }
 
   /**
@@ -153,8 +136,7 @@ public record Plan(
             access.listReachableTableIds().stream().map(requireNonNull(schema)::getTable).toList(),
             new TableAccess.Modification(
                 TableAccess.Kind.COMBINED, change.table(), change.isAssigned()),
-            access.reads(),
-            access.usesSequence());
+            access.reads());
   }
 
   private TableAccess describeOwnAccess() {
@@ -171,13 +153,7 @@ public record Plan(
                 instanceof CombinedWrites writes
             ? CombinedWritesPlanner.describeAccess(writes, tables, requireNonNull(schema))
             : new TableAccess(tables, Modifications.findModification(root));
-    return new TableAccess(
-        access.tables(),
-        access.modification(),
-        describeReads(),
-        readsSequenceValues
-            || slots.stream()
-                .anyMatch(slot -> slot instanceof SequenceCall || slot instanceof RoutineCall));
+    return new TableAccess(access.tables(), access.modification(), describeReads());
   }
 
   private TableAccess.Reads describeReads() {

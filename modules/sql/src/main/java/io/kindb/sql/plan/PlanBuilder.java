@@ -196,9 +196,6 @@ final class PlanBuilder {
         context.listRequiredGrants(),
         context.getLockingClauseCount(),
         context.getUnlockedReads(),
-        context.listTimestampTableIds(),
-        context.copiesIncompleteRows(),
-        context.readsSequenceValues(),
         needsStatistics ? statistics : null,
         command == Command.EXPLAIN_WRITE_PLAN
             ? null

@@ -136,7 +136,6 @@ final class FunctionHost extends RoutineHost {
       InsertTemplate template, EmbeddedStatement.BoundPlan bound) {
     session.state.checkAccess(bound.plan());
     session.state.checkWritable(bound.plan().command().getOperationName());
-    bound.plan().recordColumnReads(frame.getRowAccess().getReads());
     StatementExecution execution = createExecution(bound, frame.getRowAccess());
     return Promise.start(() -> template.computeRow(execution.getRootFrame()))
         .andFinally(() -> closeExecution(execution));
@@ -151,7 +150,6 @@ final class FunctionHost extends RoutineHost {
     Plan plan = bound.plan();
     if (!needsOwnSnapshot(plan)) {
       session.state.checkAccess(plan);
-      plan.recordColumnReads(rows.getReads());
       return runPlan(bound, rows, request);
     }
 

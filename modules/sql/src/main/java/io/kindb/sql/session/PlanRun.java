@@ -28,7 +28,6 @@ import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.ColumnBackfill;
-import io.kindb.transaction.RepeatableUpdate;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.TableAccess;
@@ -192,12 +191,6 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     return runAttempt(rows, backfill);
   }
 
-  @Override
-  public @Nullable RepeatableUpdate planRepetition(Schema schema) {
-    return BackfillUpdate.tryCreate(
-        services, state, getResolver().resolvePlan(state.getNameScope(), () -> schema));
-  }
-
   private Promise<Unit> runAttempt(RowAccess rows, @Nullable ColumnBackfill backfill) {
     return getResolver()
         .awaitExecute(rows)
@@ -248,7 +241,6 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (plan.needsBlock() && rows.findNestedStatements() == null) {
       throw new BlockRequiredException();
     }
-    plan.recordColumnReads(rows.getReads());
     if (plan.updatesOrDeletes()) {
       rows.getReads().beginModification(plan.unlockedReads());
     }

@@ -254,7 +254,7 @@ public final class RowReader {
 
   /** Projected rows have no keys, so they cannot be merged with buffered changes. */
   public ValueCursor openValueCursor(ScanRange range, RowProjection projection) {
-    if (view.isEmpty() && !range.table().getRowCodec().hidesBackfill()) {
+    if (view.isEmpty()) {
       return new ProjectedCursor(keys, range, projection);
     }
     return openCursor(range).toValueCursor();

@@ -47,7 +47,6 @@ final class TransactionBlock implements Transaction, NestingBlock {
     return state.getTransactionSchema().isStaging()
         ? Promise.start(() -> migration.prepareStatement(body, settings))
             .then(prepared -> runStatement(settings, prepared))
-            .then(result -> migration.finishStatement(settings).map(_ -> result))
         : runStatement(settings, body);
   }
 
@@ -223,7 +222,6 @@ final class TransactionBlock implements Transaction, NestingBlock {
 
   private Promise<Unit> close() {
     resources.openBlocks().removeBlock(state);
-    migration.close();
     return state.close();
   }
 }

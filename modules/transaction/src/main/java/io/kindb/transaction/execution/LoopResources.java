@@ -12,7 +12,6 @@ public record LoopResources(
     ChainMonitor chains,
     StatementQueue statementQueue,
     OpenBlocks openBlocks,
-    TableClaims tableClaims,
     TreeDeletePolicy treeDeletes) {
 
   public LoopResources(Gateway gateway, NodeResources node) {
@@ -22,7 +21,6 @@ public record LoopResources(
         new ChainMonitor(gateway, node.createErrors(ZoneOffset.UTC)),
         new StatementQueue(gateway.loop()),
         new OpenBlocks(gateway.loop()),
-        new TableClaims(gateway),
         new TreeDeletePolicy());
   }
 }

@@ -28,7 +28,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one {@link StatementAttempt}, and the state of the snapshot that serves them. */
@@ -47,16 +46,11 @@ final class StatementReads implements RowReads {
   private final RowReader reader;
   private final int earlierStatementCount;
   private final List<TableSchema> readTables = new ArrayList<>(1);
-  private Set<Integer> timestampTableIds = Set.of();
-  private boolean hasIncompleteCopy;
   private @Nullable PinnedView pinnedView;
   private @Nullable CallerWrites callerWrites;
 
   /** Whether the body has read rows other than for ON CONFLICT, which the commit verifies. */
   private boolean hasQueried;
-
-  /** Counts the reads, except the lookups that have found only the transaction's own rows. */
-  private int storedReadCount;
 
   /** The tables of {@link #expandEarlierCascades}. */
   private Set<Integer> expandedTableIds;
@@ -84,7 +78,7 @@ final class StatementReads implements RowReads {
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
     keys.startRecording();
     earlierStatementCount =
-        pinnedView != null ? pinnedView.statementCount : state.getVisibleStatementCount();
+        pinnedView != null ? pinnedView.statementCount : state.getBuffer().getStatementCount();
     reader = new RowReader(keys, state.getBuffer(), earlierStatementCount);
   }
 
@@ -112,15 +106,7 @@ final class StatementReads implements RowReads {
       rowKeys.add(
           key == null || key.length > Keys.HEADER_LENGTH + Keys.MAX_COLUMNS_LENGTH ? null : key);
     }
-    Promise<List<@Nullable Row>> rows = prepareRead(table).then(_ -> lookup.apply(rowKeys));
-    return timestampTableIds.isEmpty() ? rows : rows.map(this::discountOwnRows);
-  }
-
-  private List<@Nullable Row> discountOwnRows(List<@Nullable Row> rows) {
-    if (rows.stream().allMatch(row -> row != null && row.version() == 0)) {
-      storedReadCount--;
-    }
-    return rows;
+    return prepareRead(table).then(_ -> lookup.apply(rowKeys));
   }
 
   @Override
@@ -199,11 +185,6 @@ final class StatementReads implements RowReads {
   }
 
   @Override
-  public Promise<Snapshot> copyGlobalSnapshot() {
-    return requireGlobalSnapshot().map(_ -> snapshot.createCopy());
-  }
-
-  @Override
   public Promise<Unit> pinSnapshot(List<TableSchema> tables) {
     return keys.pinSnapshot()
         .then(_ -> expandEarlierCascades(tables))
@@ -259,7 +240,6 @@ final class StatementReads implements RowReads {
         && !(targetSnapshot.canRead(table, index) && targetSnapshot.hasColumns(unlockedColumns))) {
       return Promise.failed(keys.restartWithGlobalTimestamp());
     }
-    storedReadCount++;
     if (!readTables.contains(table)) {
       readTables.add(table);
     }
@@ -312,39 +292,6 @@ final class StatementReads implements RowReads {
   /** Returns how many of the transaction's writing statements the reads see. */
   int getEarlierStatementCount() {
     return earlierStatementCount;
-  }
-
-  @Override
-  public void recordTimestampReads(Set<Integer> tableIds) {
-    timestampTableIds =
-        timestampTableIds.isEmpty()
-            ? tableIds
-            : Stream.concat(timestampTableIds.stream(), tableIds.stream())
-                .collect(Collectors.toSet());
-  }
-
-  @Override
-  public void recordRestoredTimestamps(int tableId) {
-    recordTimestampReads(Set.of(tableId));
-    storedReadCount++;
-  }
-
-  @Override
-  public void recordIncompleteCopy() {
-    hasIncompleteCopy = true;
-  }
-
-  boolean hasIncompleteCopy() {
-    return hasIncompleteCopy;
-  }
-
-  /** The rows that the transaction has written have its own timestamps, and not a backfill's. */
-  Set<Integer> getTimestampTableIds() {
-    return storedReadCount == 0 ? Set.of() : timestampTableIds;
-  }
-
-  List<TableSchema> getReadTables() {
-    return readTables;
   }
 
   boolean hasReadTable() {

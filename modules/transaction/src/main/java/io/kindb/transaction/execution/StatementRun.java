@@ -210,13 +210,13 @@ public final class StatementRun<T> {
 
   private Promise<T> runValidatedBody(StatementAttempt attempt) {
     Promise<T> value = runBodyAndValidateReads(attempt);
-    WriterReads reads = state.findWriterReads(attempt.schema);
-    if (reads == null) {
-      return value;
-    }
-    return isNested
-        ? value.andFinally(() -> reads.recordReads(attempt))
-        : value.then(bodyResult -> reads.checkStatement(attempt).map(_ -> bodyResult));
+    return isNested || !StagedColumnWait.isNeeded(state, attempt.schema)
+        ? value
+        : value.map(
+            bodyResult -> {
+              StagedColumnWait.checkStatement(attempt);
+              return bodyResult;
+            });
   }
 
   /** An error may result from inconsistent reads too. */

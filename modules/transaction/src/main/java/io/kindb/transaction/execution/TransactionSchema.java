@@ -104,6 +104,7 @@ public final class TransactionSchema {
       if (state.holdsLocks()) {
         SchemaAdoption.checkLockedTables(current, schema, state.getLocks().listRelationIds());
       }
+      StagedColumnWait.checkAdoption(state, current, schema);
       SchemaAdoption.moveWrites(current, state.createWriteScope(schema, new Cancellation()));
     }
     current = schema;

@@ -84,11 +84,9 @@ public final class TransactionState {
   private boolean usedConflictLookup;
   private boolean closed;
   private @Nullable NestingBlock nestingBlock;
-  private @Nullable WriterReads writerReads;
   private ActionLog actionLog = ActionLog.NONE;
   private boolean isSoleStatementRunning;
   private long targetSelectionCount;
-  private int visibleStatementCount = Integer.MAX_VALUE;
 
   /** That of the attempt whose nested statements are running, which a partition has confirmed. */
   private long confirmedCallerVersion = Long.MAX_VALUE;
@@ -115,31 +113,6 @@ public final class TransactionState {
 
   @Nullable NestingBlock findNestingBlock() {
     return nestingBlock;
-  }
-
-  /** Returns null if no read under {@code schema} can have to follow another session's block. */
-  @Nullable WriterReads findWriterReads(Schema schema) {
-    if ((nestingBlock == null && schema.listTablesWithUnpublishedColumns().isEmpty())
-        || !transactionSchema.followsLatestVersion()) {
-      return null;
-    }
-    if (writerReads == null) {
-      writerReads = new WriterReads(this);
-    }
-    return writerReads;
-  }
-
-  public TableClaims getTableClaims() {
-    return resources.tableClaims();
-  }
-
-  /** Makes new statements read only the writes of the first {@code count} writing statements. */
-  public void setVisibleStatementCount(int count) {
-    visibleStatementCount = count;
-  }
-
-  int getVisibleStatementCount() {
-    return Math.min(visibleStatementCount, buffer.getStatementCount());
   }
 
   void setActionLog(ActionLog actionLog) {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class BackfillTimestamps {
   private final TransactionState state;
   private final MigrationJob job;
-  private final CopySources sources;
+  private final long backfillStamp;
   private final SortedMap<Integer, Set<Integer>> columnIdsByTableId = new TreeMap<>();
 
   /** Each tests whether the buffer still has the table's timestamps, which a rollback may end. */
@@ -52,10 +52,15 @@ final class BackfillTimestamps {
   /** The indexes with lower ids were built before the table's last marks were written. */
   private final Map<Integer, Integer> firstCurrentIndexIdsByTableId = new HashMap<>();
 
-  BackfillTimestamps(TransactionState state, MigrationJob job, CopySources sources) {
+  BackfillTimestamps(TransactionState state, MigrationJob job) {
     this.state = state;
     this.job = job;
-    this.sources = sources;
+    backfillStamp = Row.generateStamp(state.getGateway().loop().getRandom());
+  }
+
+  /** Returns the {@link Row#backfillStamp} of the versions that the block's backfills write. */
+  long getBackfillStamp() {
+    return backfillStamp;
   }
 
   void recordBackfill(TableAccess.Modification update) {
@@ -65,14 +70,9 @@ final class BackfillTimestamps {
           .computeIfAbsent(tableId, _ -> new TreeSet<>())
           .addAll(update.timestampColumnIds());
       bufferChecksByTableId.remove(tableId);
-      invalidateIndexes(tableId);
+      firstCurrentIndexIdsByTableId.put(
+          tableId, state.getTransactionSchema().getCurrent().getCatalog().nextId());
     }
-  }
-
-  /** Must precede each write of marks to the table. */
-  void invalidateIndexes(int tableId) {
-    firstCurrentIndexIdsByTableId.put(
-        tableId, state.getTransactionSchema().getCurrent().getCatalog().nextId());
   }
 
   /** Rebuilds the indexes of {@code tableIds} that lack the timestamps of the marks. */
@@ -148,7 +148,7 @@ final class BackfillTimestamps {
   }
 
   /** No later change has both the position and the statement of the buffer's last one. */
-  static BooleanSupplier createBufferCheck(WriteBuffer buffer) {
+  private static BooleanSupplier createBufferCheck(WriteBuffer buffer) {
     int size = buffer.getSize();
     int statementNumber = size == 0 ? 0 : buffer.listChanges().getLast().statementNumber();
     return () ->
@@ -166,8 +166,7 @@ final class BackfillTimestamps {
   }
 
   private Promise<Unit> bufferPage(RowAccess rows, TableSchema table, List<Row> page) {
-    List<Row> oldRows =
-        page.stream().filter(row -> row.backfillStamp() == sources.getBackfillStamp()).toList();
+    List<Row> oldRows = page.stream().filter(row -> row.backfillStamp() == backfillStamp).toList();
     List<@Nullable Object[]> keys =
         oldRows.stream()
             .<@Nullable Object[]>map(row -> table.getPrimaryKeyCodec().extractValues(row.values()))

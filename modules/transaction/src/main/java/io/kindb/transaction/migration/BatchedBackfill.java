@@ -73,7 +73,7 @@ final class BatchedBackfill implements ColumnBackfill {
   private final TableSchema table;
   private final List<Integer> columnIds;
   private final Set<Integer> timestampColumnIds;
-  private final CopySources sources;
+  private final long backfillStamp;
   private final Schema batchSchema;
   private final StatementSettings settings;
 
@@ -81,10 +81,10 @@ final class BatchedBackfill implements ColumnBackfill {
       TransactionState state,
       RowAccess statement,
       TableAccess.Modification update,
-      CopySources sources,
+      long backfillStamp,
       Catalog batchCatalog,
       Cancellation cancellation) {
-    this.sources = sources;
+    this.backfillStamp = backfillStamp;
     this.state = state;
     this.statement = statement;
     table = update.table();
@@ -111,17 +111,6 @@ final class BatchedBackfill implements ColumnBackfill {
         .then(
             declined ->
                 blocked.isEmpty() ? Promise.of(declined) : bufferRows(blocked).map(_ -> declined));
-  }
-
-  /** As {@link #writeRows}, but also declines the batches that wait too long for a lock. */
-  Promise<BitSet> writeUnblockedRows(List<Row> rows, List<@Nullable Object[]> values) {
-    var blocked = new ArrayList<Assignment>();
-    return writeBatches(rows, values, blocked)
-        .map(
-            declined -> {
-              blocked.forEach(assignment -> declined.set(assignment.index));
-              return declined;
-            });
   }
 
   private Promise<BitSet> writeBatches(
@@ -350,8 +339,7 @@ final class BatchedBackfill implements ColumnBackfill {
                 published,
                 row,
                 values,
-                new BackfillMark(
-                    sources.selectBackfillStamp(row), columnIds.getFirst(), timestamps));
+                new BackfillMark(backfillStamp, columnIds.getFirst(), timestamps));
       }
     }
     return declined;
@@ -360,8 +348,7 @@ final class BatchedBackfill implements ColumnBackfill {
   /** A concurrent write follows the block, so {@code newest} keeps the timestamps of that write. */
   private SortedMap<Integer, Long> selectTimestamps(Assignment assignment, Row newest) {
     var timestamps = new TreeMap<Integer, Long>();
-    if (newest.version() == assignment.row.version()
-        || newest.backfillStamp() == sources.getBackfillStamp()) {
+    if (newest.version() == assignment.row.version() || newest.backfillStamp() == backfillStamp) {
       for (int columnId : timestampColumnIds) {
         if (assignment.values[columnId] instanceof Long timestamp) {
           timestamps.put(columnId, timestamp);

@@ -23,27 +23,23 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The existing tables whose rows a block has accessed, and so may have copied data from. They are
  * identified by their ids before the block.
  *
- * <p>An online backfill, or a REPEATABLE READ snapshot, reads them before the altered tables are
- * locked. Once those are, this class verifies that no row is newer than that snapshot, apart from
- * the backfill's own versions, and that none has been deleted.
+ * <p>A REPEATABLE READ snapshot may precede their lock. This class then verifies that no row is
+ * newer than that snapshot, and that none has been deleted.
  */
 final class CopySources {
-  private static final int NO_TABLE_ID = 0;
 
   private final TransactionState state;
-  private long backfillStamp;
 
   /** The accessed tables that are altered. */
   private final SortedSet<Integer> tableIds = new TreeSet<>();
 
-  /** The tables, altered or not, that the block has read as they were at {@link #snapshot}. */
+  /** Those of {@link #tableIds} that {@link #verifySnapshot} has yet to verify. */
   private final SortedSet<Integer> snapshotTableIds = new TreeSet<>();
 
   /** The tables that are read-only for other sessions, and unchanged since the block's snapshot. */
@@ -51,19 +47,8 @@ final class CopySources {
 
   private Map<Integer, Integer> baseIdsByTableId = Map.of();
 
-  /** A pinned global snapshot, until it is verified. */
-  private @Nullable Snapshot snapshot;
-
-  private int backfilledTableId = NO_TABLE_ID;
-
   CopySources(TransactionState state) {
     this.state = state;
-    backfillStamp = generateStamp();
-  }
-
-  /** Returns the {@link Row#backfillStamp} of the versions that the block's backfills write. */
-  long getBackfillStamp() {
-    return backfillStamp;
   }
 
   Set<Integer> getTableIds() {
@@ -81,10 +66,7 @@ final class CopySources {
     tableIds.retainAll(baseIdsByTableId.keySet());
     if (state.getTransactionSchema().hasRepeatableSnapshot()) {
       snapshotTableIds.retainAll(tableIds);
-    } else if (!baseIdsByTableId.containsKey(backfilledTableId)) {
-      close();
-    }
-    if (snapshot == null && !state.getTransactionSchema().hasRepeatableSnapshot()) {
+    } else {
       unchangedTableIds.addAll(baseIdsByTableId.values());
     }
     unchangedTableIds.removeIf(id -> !isReadOnlyForOthers(id));
@@ -104,95 +86,25 @@ final class CopySources {
     tableIds.addAll(sourceIds);
     if (state.getTransactionSchema().hasRepeatableSnapshot()
         && !unchangedTableIds.containsAll(sourceIds)) {
-      setSnapshot(requireNonNull(state.getRepeatableSnapshot()));
       snapshotTableIds.addAll(sourceIds);
     }
-  }
-
-  /** Pins a copy of the global {@code readSnapshot}, at which an online backfill reads. */
-  void recordBackfill(int targetTableId, Set<Integer> readTableIds, Snapshot readSnapshot) {
-    backfilledTableId = targetTableId;
-    setSnapshot(readSnapshot);
-    snapshotTableIds.addAll(readTableIds);
   }
 
   boolean areReadOnlyForOthers(Set<Integer> baseIds) {
     return baseIds.stream().allMatch(this::isReadOnlyForOthers);
   }
 
-  boolean hasSnapshot() {
-    return snapshot != null;
-  }
-
-  /**
-   * Returns the stamp of a backfill's version of {@code replacedRow}. If that is a concurrent
-   * write, the new version counts as one too.
-   */
-  long selectBackfillStamp(Row replacedRow) {
-    return isConcurrentWrite(replacedRow) ? generateStamp() : backfillStamp;
-  }
-
-  /**
-   * Releases the snapshot, and returns a test for the rows that the repeated backfill has yet to
-   * evaluate: all, or with {@code keepsUnchangedRows} those that another session has written since.
-   */
-  Predicate<Row> beginRepetition(boolean keepsUnchangedRows) {
-    long maxKeptVersion =
-        keepsUnchangedRows ? requireNonNull(snapshot).getTimestamp() : Long.MIN_VALUE;
-    if (!keepsUnchangedRows) {
-      backfillStamp = generateStamp();
-    }
-    close();
-    return row -> row.version() > maxKeptVersion && row.backfillStamp() != backfillStamp;
-  }
-
-  private long generateStamp() {
-    return Row.generateStamp(state.getGateway().loop().getRandom());
-  }
-
   /**
    * Fails with SQLSTATE 40001 if another session has written a table since the block read it at the
-   * snapshot. All altered tables must be locked.
+   * snapshot. The accessed tables must be locked.
    */
   Promise<Unit> verifySnapshot(Cancellation cancellation) {
     return verifyTables(snapshotTableIds, cancellation)
         .map(
             unit -> {
-              close();
+              snapshotTableIds.clear();
               return unit;
             });
-  }
-
-  /**
-   * Lets the block read the locked {@code lockedTableIds} as a part of the snapshot, if it has one.
-   * Fails with SQLSTATE 40001 if another session has written one of them since.
-   */
-  Promise<Unit> extendSnapshot(Set<Integer> lockedTableIds, Cancellation cancellation) {
-    if (snapshot == null) {
-      return Promise.done();
-    }
-    return verifyTables(lockedTableIds, cancellation)
-        .map(
-            unit -> {
-              snapshotTableIds.addAll(lockedTableIds);
-              return unit;
-            });
-  }
-
-  /** Releases the snapshot. */
-  void close() {
-    if (snapshot != null) {
-      snapshot.close();
-      snapshot = null;
-    }
-    snapshotTableIds.clear();
-  }
-
-  private void setSnapshot(Snapshot readSnapshot) {
-    if (snapshot != null) {
-      snapshot.close();
-    }
-    snapshot = readSnapshot.createCopy();
   }
 
   private Promise<Unit> verifyTables(Set<Integer> baseIds, Cancellation cancellation) {
@@ -213,9 +125,10 @@ final class CopySources {
   }
 
   private Promise<Unit> verifyTable(TableSchema table, Cancellation cancellation) {
+    long snapshotTimestamp = requireNonNull(state.getRepeatableSnapshot()).getTimestamp();
     Consumer<Row> rowCheck =
         row -> {
-          if (isConcurrentWrite(row)) {
+          if (row.version() > snapshotTimestamp) {
             throw createError(table);
           }
         };
@@ -226,7 +139,7 @@ final class CopySources {
   /** Each remaining row existed at the snapshot, so equal counts exclude a delete. */
   private Promise<Unit> verifyRowCount(
       TableSchema table, long rowCount, Cancellation cancellation) {
-    KeyReader keys = createReader(requireNonNull(snapshot), cancellation);
+    KeyReader keys = createReader(requireNonNull(state.getRepeatableSnapshot()), cancellation);
     return TableScan.countRows(keys, table.getId())
         .handle(
             firstCount ->
@@ -249,12 +162,6 @@ final class CopySources {
         state.getTransactionSchema().selectSchema(CompletionMode.IN_BLOCK),
         readSnapshot,
         state.createCancellationCheck(cancellation));
-  }
-
-  private boolean isConcurrentWrite(Row row) {
-    return snapshot != null
-        && row.version() > snapshot.getTimestamp()
-        && row.backfillStamp() != backfillStamp;
   }
 
   private boolean isReadOnlyForOthers(int tableId) {

@@ -62,20 +62,9 @@ public final class Migration implements SchemaStaging {
     return expanded.then(_ -> getLockRule().prepareStatement(body, access, settings));
   }
 
-  /** Takes the table locks that the writes of a successful statement need. */
-  public Promise<Unit> finishStatement(StatementSettings settings) {
-    return getLockRule().finishStatement(settings);
-  }
-
   public void recordSavepoint() {
     if (lockRule != null) {
       lockRule.recordSavepoint();
-    }
-  }
-
-  public void close() {
-    if (lockRule != null) {
-      lockRule.getSources().close();
     }
   }
 
@@ -151,23 +140,8 @@ public final class Migration implements SchemaStaging {
 
   @Override
   public Promise<Unit> lockForDdl(
-      Set<Integer> alteredTableIds, boolean isAdditive, Catalog view, StatementSettings settings) {
-    return getLockRule().lockForDdl(alteredTableIds, isAdditive, view, settings);
-  }
-
-  @Override
-  public Promise<Unit> handleDdlFailure(RuntimeException failure) {
-    return getLockRule().handleDdlFailure(failure);
-  }
-
-  @Override
-  public boolean canRetryDdl(RuntimeException failure, StatementSettings settings) {
-    return getLockRule().canRetryDdl(failure, settings);
-  }
-
-  @Override
-  public Promise<Unit> lockAlteredTables(StatementSettings settings) {
-    return getLockRule().lockAlteredTables(settings);
+      Set<Integer> alteredTableIds, Catalog view, StatementSettings settings) {
+    return getLockRule().lockForDdl(alteredTableIds, view, settings);
   }
 
   @Override

@@ -152,8 +152,6 @@ final class BatchAttempt {
 
   private Promise<Unit> readReferencingRows(TableSchema table, List<Restoration> pending) {
     rows.getWrites().checkWritable(table);
-    // An undo fires no trigger, so it writes the timestamps that it has read.
-    rows.getReads().recordRestoredTimestamps(table.getId());
     List<Restoration> group = pending.stream().filter(Restoration::isReference).toList();
     if (group.isEmpty()) {
       return Promise.done();

@@ -2,11 +2,9 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -15,11 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A block that locks its table after an online backfill succeeds, with the result that it has if
- * the concurrent writes precede it.
- */
-class BackfillRepetitionTest extends TwoClientTestBase {
+/** A backfill in batches has the result of a buffered UPDATE, which a savepoint forces. */
+class BatchedBackfillTest extends TwoClientTestBase {
   private static final String SETUP =
       """
       DROP TABLE IF EXISTS tasks, rates, notes;
@@ -32,12 +27,6 @@ class BackfillRepetitionTest extends TwoClientTestBase {
   private static final String BEGIN = "BEGIN; ALTER TABLE tasks ADD minutes int;";
   private static final String BACKFILL = "UPDATE tasks SET minutes = hours * 60;";
   private static final String SET_NOT_NULL = "ALTER TABLE tasks ALTER minutes SET NOT NULL;";
-  private static final String DROP = "ALTER TABLE tasks DROP hours;";
-  private static final String WRITES =
-      """
-      INSERT INTO tasks VALUES (0, 1, 500); DELETE FROM tasks WHERE id = 3;
-      UPDATE tasks SET hours = 400 - hours WHERE id IN (1, 299);
-      UPDATE rates SET rate = 7 WHERE id = 1; DELETE FROM rates WHERE id = 2""";
 
   @BeforeEach
   void createTables() {
@@ -75,11 +64,10 @@ class BackfillRepetitionTest extends TwoClientTestBase {
         BACKFILL + "ALTER TABLE tasks DROP minutes",
         "SAVEPOINT s; ALTER TABLE tasks ADD later int; UPDATE tasks SET later = 1; ROLLBACK TO s"
       })
-  void backfillIsRepeated(String backfill) {
-    assertWritesPrecedeTheBlock(BEGIN + backfill, WRITES, DROP);
+  void backfillEqualsABufferedUpdate(String backfill) {
+    assertSameAsBuffered(backfill);
   }
 
-  /** After these statements, {@link #WRITES} would wait for the block. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -88,8 +76,8 @@ class BackfillRepetitionTest extends TwoClientTestBase {
         "INSERT INTO rates VALUES (8, 8); UPDATE tasks SET minutes = CASE WHEN hours > 9 THEN 8 END; ALTER TABLE tasks ADD FOREIGN KEY (minutes) REFERENCES rates",
         BACKFILL + SET_NOT_NULL
       })
-  void backfillIsRepeatedAfterLaterStatements(String backfill) {
-    assertWritesPrecedeTheBlock(BEGIN + backfill, "UPDATE tasks SET hours = 50 WHERE id = 1", DROP);
+  void backfillBetweenOtherWritesEqualsABufferedUpdate(String statements) {
+    assertSameAsBuffered(statements);
   }
 
   @ParameterizedTest
@@ -109,42 +97,8 @@ class BackfillRepetitionTest extends TwoClientTestBase {
         "SELECT FROM rates",
         "DO 'BEGIN DELETE FROM tasks WHERE minutes > 20000; END'"
       })
-  void laterStatementSucceeds(String ending) {
-    assertWritesPrecedeTheBlock(BEGIN + BACKFILL, WRITES, ending);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        BACKFILL,
-        "UPDATE tasks SET minutes = 1 WHERE hours < 200",
-        "UPDATE tasks SET minutes = rate FROM rates WHERE rates.id = rate_id"
-      })
-  void rowsThatTheBlockHasBufferedAreEvaluatedAgain(String backfill) {
-    List<List<Object>> expected = runSerially(BEGIN + backfill, WRITES, DROP);
-    bufferBlockedBatches(backfill);
-    client.query(DROP + "COMMIT");
-
-    assertThat(readTasks()).isEqualTo(expected);
-  }
-
-  @Test
-  void rollbackOfBufferedRowsFailsTheBlock() {
-    bufferBlockedBatches(BACKFILL);
-    client.query("SAVEPOINT s; SELECT FROM tasks; ROLLBACK TO s");
-
-    assertThat(client.awaitResult("COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-  }
-
-  @Test
-  void failedRepetitionCannotCommit() {
-    client.query(BEGIN + "UPDATE tasks SET minutes = 1000 / (hours - 500); SAVEPOINT s");
-    otherClient.query(WRITES);
-    assertThat(client.awaitResult(DROP).getSqlState()).isEqualTo(SqlState.DIVISION_BY_ZERO);
-
-    assertThat(client.awaitResult("ROLLBACK TO s; COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  void laterStatementSeesTheBackfill(String ending) {
+    assertSameAsBuffered(BACKFILL + ending);
   }
 
   @Test
@@ -162,25 +116,6 @@ class BackfillRepetitionTest extends TwoClientTestBase {
   }
 
   @Test
-  void violationThatNoMissedWriteHasCausedIsReported() {
-    client.query(BEGIN + "UPDATE tasks SET minutes = 1 WHERE id <> 7");
-    otherClient.query(WRITES);
-
-    assertThat(client.awaitResult(SET_NOT_NULL).getSqlState())
-        .isEqualTo(SqlState.NOT_NULL_VIOLATION);
-  }
-
-  @Test
-  void unchangedRowsKeepTheirSequenceValues() {
-    client.query("CREATE SEQUENCE numbers");
-    client.query(BEGIN + "UPDATE tasks SET minutes = nextval('numbers')");
-    otherClient.query("INSERT INTO tasks VALUES (0)");
-    client.query(SET_NOT_NULL + "ALTER TABLE tasks ADD UNIQUE (minutes); COMMIT");
-
-    assertThat(countRows("tasks WHERE minutes <= 300")).isEqualTo(300);
-  }
-
-  @Test
   void steadyWritesAreNeitherFailedNorLost() {
     var writes = new ArrayList<Promise<SqlResult>>();
     for (String statement :
@@ -194,52 +129,20 @@ class BackfillRepetitionTest extends TwoClientTestBase {
         simulation.runFor(3);
       } while (!result.isDone() && writes.size() < 300);
       simulation.await(result).requireSuccess();
-      if (statement.equals(BACKFILL)) {
-        otherClient.query("INSERT INTO tasks VALUES (0, 0, 0)");
-      }
     }
 
     writes.forEach(write -> simulation.await(write).requireSuccess());
     assertThat(countRows("tasks WHERE hours = id + 1")).isEqualTo(Math.min(300, writes.size()));
   }
 
-  @Test
-  @ExpectedFailure("the client has received the values, so the backfill cannot be repeated")
-  void backfillWithReturningSucceedsAtItsFirstAttempt() {
-    client.query(BEGIN + "UPDATE tasks SET minutes = hours RETURNING minutes");
-    Promise<SqlResult> writes = otherClient.execute(WRITES);
-    simulation.runFor(100);
+  private void assertSameAsBuffered(String statements) {
+    client.query("%s SAVEPOINT buffered; %s; COMMIT".formatted(BEGIN, statements));
+    List<List<Object>> expected = readTasks();
+    client.query(SETUP);
 
-    assertThat(client.awaitResult(DROP + "COMMIT").error()).isNull();
-    simulation.await(writes);
-  }
-
-  /** The writer holds its rows for longer than a batch waits. */
-  private void bufferBlockedBatches(String backfill) {
-    client.query(BEGIN);
-    otherClient.query("BEGIN;" + WRITES);
-    Promise<SqlResult> result = client.execute(backfill);
-    simulation.runFor(4_000);
-    otherClient.query("COMMIT");
-    simulation.await(result).requireSuccess();
-  }
-
-  private void assertWritesPrecedeTheBlock(String beginning, String writes, String ending) {
-    List<List<Object>> expected = runSerially(beginning, writes, ending);
-    client.query(beginning);
-    otherClient.query(writes);
-    client.query(ending + "; COMMIT");
+    client.query("%s %s; COMMIT".formatted(BEGIN, statements));
 
     assertThat(readTasks()).isEqualTo(expected);
-  }
-
-  /** Returns the result of {@link #readTasks}, and creates the tables again. */
-  private List<List<Object>> runSerially(String beginning, String writes, String ending) {
-    otherClient.query(writes);
-    client.query("%s; %s; COMMIT".formatted(beginning, ending));
-    List<List<Object>> tasks = readTasks();
-    client.query(SETUP);
-    return tasks;
   }
 
   /** Each timestamp is looked up in the index, and replaced by the first id that has it. */
