@@ -104,6 +104,19 @@ public final class SimulatedNetwork {
         simulation.getNowNanos() + durationMillis * 1_000_000);
   }
 
+  /** Removes the blocks from and to {@code node}. */
+  public void reconnect(SimulatedNode node) {
+    blockedDestinationsBySource.forEach(destinations -> destinations.clear(node.getIndex()));
+    if (node.getIndex() < blockedDestinationsBySource.size()) {
+      blockedDestinationsBySource.get(node.getIndex()).clear();
+    }
+  }
+
+  public boolean hasBlockedLink(SimulatedNode node) {
+    return simulation.getNodes().stream()
+        .anyMatch(other -> isBlocked(node, other) || isBlocked(other, node));
+  }
+
   /** Removes all blocks. The conditions remain. */
   public void heal() {
     blockedDestinationsBySource.clear();

@@ -19,4 +19,21 @@ final class RunningNode {
     this.process = process;
     this.node = node;
   }
+
+  void start() {
+    process
+        .getEventLoop(0)
+        .execute(
+            () ->
+                node.start()
+                    .onValue(
+                        _ -> {
+                          ready = true;
+                          process.finishStartUp();
+                        }));
+  }
+
+  void disconnectClients() {
+    openQueries.forEach(query -> query.disconnect().run());
+  }
 }

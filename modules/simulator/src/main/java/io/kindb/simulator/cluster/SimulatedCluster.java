@@ -67,6 +67,7 @@ public final class SimulatedCluster {
 
   private final Simulation simulation;
   private final List<SimulatedNode> machines = new ArrayList<>();
+  private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
   private final Map<String, SimulatedObjectStore> objectStoresByUrl = new TreeMap<>();
   private final Set<Integer> removedNodeIndexes = new TreeSet<>();
@@ -239,6 +240,22 @@ public final class SimulatedCluster {
     return machines.size();
   }
 
+  /** Returns the number of nodes and gateways, which is the range of {@link #connect}. */
+  public int getSqlNodeCount() {
+    return machines.size() + gateways.size();
+  }
+
+  public List<SimulatedGateway> listGateways() {
+    return List.copyOf(gateways);
+  }
+
+  /** Starts a gateway on a new machine. {@link #waitUntilReady} waits for its admission. */
+  public SimulatedGateway addGateway() {
+    gateways.add(new SimulatedGateway(this, addGatewayMachine()));
+    gateways.getLast().start();
+    return gateways.getLast();
+  }
+
   public SimulatedNode getMachine(int nodeIndex) {
     return machines.get(nodeIndex);
   }
@@ -325,9 +342,9 @@ public final class SimulatedCluster {
     changeListener = listener;
   }
 
-  /** Runs the simulation until every running node serves SQL. */
+  /** Runs the simulation until every running node and gateway serves SQL. */
   public void waitUntilReady() {
-    simulation.runUntil(() -> runningNodes.values().stream().allMatch(running -> running.ready));
+    simulation.runUntil(() -> streamProcesses().allMatch(running -> running.ready));
   }
 
   /** Returns the node of a running process. */
@@ -355,13 +372,37 @@ public final class SimulatedCluster {
         .getOrDefault(reason, 0L);
   }
 
-  /** Returns a connection to a random loop of a node. It is not open unless the node is ready. */
+  /**
+   * Returns a connection to a random loop of a node. The gateways have the indexes after those of
+   * the nodes. It is not open unless the node is ready.
+   */
   public SimulatedConnection connect(int nodeIndex) {
+    return nodeIndex >= machines.size()
+        ? gateways.get(nodeIndex - machines.size()).connect()
+        : openConnection(isReady(nodeIndex) ? runningNodes.get(nodeIndex) : null);
+  }
+
+  SimulatedConnection openConnection(@Nullable RunningNode running) {
     return new SimulatedConnection(
-        simulation,
-        isReady(nodeIndex) ? runningNodes.get(nodeIndex) : null,
-        simulation.getRandom().nextInt(64),
-        connectionCount++);
+        simulation, running, simulation.getRandom().nextInt(64), connectionCount++);
+  }
+
+  SimulatedNode addGatewayMachine() {
+    return simulation.addNode(1 + simulation.getRandom().nextInt(maxLoopCount));
+  }
+
+  NodeOptions createOptions(String zone, boolean isGateway) {
+    List<NodeAddress> joinAddresses =
+        machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
+    return new NodeOptions(
+        new ControlOptions(joinAddresses, zone, isGateway),
+        REPLICATION_OPTIONS,
+        thresholds,
+        this::getObjectStore);
+  }
+
+  int getMaxClusterVersionOfNewNodes() {
+    return maxClusterVersionOfNewNodes;
   }
 
   public void setMaxClusterVersionOfNewNodes(int version) {
@@ -381,15 +422,9 @@ public final class SimulatedCluster {
     if (machine.isRunning() || isRemoved(nodeIndex)) {
       return;
     }
-    List<NodeAddress> joinAddresses =
-        machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
     SimulatedProcess process = machine.start();
-    var options =
-        new NodeOptions(
-            new ControlOptions(joinAddresses, zoneCount == 0 ? "" : "z" + nodeIndex % zoneCount),
-            REPLICATION_OPTIONS,
-            thresholds,
-            this::getObjectStore);
+    NodeOptions options =
+        createOptions(zoneCount == 0 ? "" : "z" + nodeIndex % zoneCount, /* isGateway= */ false);
     var running = new RunningNode(process, new Node(process, process.getStorage(), options));
     runningNodes.put(nodeIndex, running);
     for (EventLoop loop : process.getEventLoops()) {
@@ -409,18 +444,7 @@ public final class SimulatedCluster {
         .node
         .getExit()
         .onValue(exit -> simulation.schedule(0, () -> handleExit(nodeIndex, running, exit)));
-    process
-        .getEventLoop(0)
-        .execute(
-            () ->
-                running
-                    .node
-                    .start()
-                    .onValue(
-                        _ -> {
-                          running.ready = true;
-                          process.finishStartUp();
-                        }));
+    running.start();
   }
 
   /** Cuts a machine's power. */
@@ -458,7 +482,7 @@ public final class SimulatedCluster {
 
   /** Describes the queries that running nodes have not answered yet, the oldest first. */
   public List<String> describeOpenQueries() {
-    return runningNodes.values().stream()
+    return streamProcesses()
         .flatMap(running -> running.openQueries.stream())
         .sorted(Comparator.comparingLong(RunningNode.OpenQuery::startMillis))
         .map(query -> "since %d ms: %s".formatted(query.startMillis(), query.sql()))
@@ -505,6 +529,11 @@ public final class SimulatedCluster {
             running -> Stream.ofNullable(finder.apply(running.node.getClusterView().getSchemas())));
   }
 
+  private Stream<RunningNode> streamProcesses() {
+    return Stream.concat(
+        runningNodes.values().stream(), gateways.stream().flatMap(SimulatedGateway::streamProcess));
+  }
+
   private void addMachine() {
     machines.add(simulation.addNode(1 + simulation.getRandom().nextInt(maxLoopCount)));
     machines.getLast().setMaxClusterVersion(maxClusterVersionOfNewNodes);
@@ -526,7 +555,7 @@ public final class SimulatedCluster {
   private void disconnectClients(int nodeIndex) {
     RunningNode stopped = runningNodes.remove(nodeIndex);
     if (stopped != null) {
-      stopped.openQueries.forEach(query -> query.disconnect().run());
+      stopped.disconnectClients();
     }
   }
 }

@@ -125,7 +125,7 @@ final class Client {
   Promise<Unit> reconnect() {
     connection.close();
     isConfigured = true;
-    nodeIndex = random.nextInt(cluster.getNodeCount());
+    nodeIndex = random.nextInt(cluster.getSqlNodeCount());
     connection = cluster.connect(nodeIndex);
     return execute(
             "SET cascade_wait = '%s'; SET deadlock_timeout = '%s'"

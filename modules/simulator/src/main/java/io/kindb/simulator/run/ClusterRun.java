@@ -8,6 +8,7 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -94,6 +95,7 @@ public final class ClusterRun {
             replicaCount,
             drawThresholds(new Choices(sizes)),
             clusterVersion);
+    addGateways(seed % 5 < 3 ? (int) (1 + seed / 5 % 2) : 0, clusterVersion);
     new RarePathCounter(cluster, partitionCount, replicaCount, statistics).start();
     changeChecker = new AppliedChangeChecker(cluster);
     boolean hasAllConsumers = scenario == Scenario.COMBINED || scenario == Scenario.BACKUP;
@@ -130,6 +132,15 @@ public final class ClusterRun {
     }
     run.statistics.addCount("simulated seconds", run.simulation.getNowMillis() / 1000);
     return new Result(run.simulation.getTraceHash(), run.statistics);
+  }
+
+  /** In an older version they wait until the upgrade has ended. */
+  private void addGateways(int count, int clusterVersion) {
+    IntStream.range(0, count).forEach(_ -> cluster.addGateway());
+    if (count > 0 && ClusterFeature.GATEWAYS.isActiveIn(clusterVersion)) {
+      statistics.countEvent("seeds with gateways");
+      cluster.waitUntilReady();
+    }
   }
 
   private static CascadeThresholds drawThresholds(Choices choices) {
@@ -375,6 +386,7 @@ public final class ClusterRun {
             .toList();
     return fetchStatus() instanceof AdminResponse.Status status
         && status.pendingMoveCount() == 0
+        && faults.areGatewaysSettled(status)
         && status.nodes().stream()
             .allMatch(
                 node ->

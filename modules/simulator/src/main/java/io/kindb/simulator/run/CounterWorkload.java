@@ -53,7 +53,7 @@ final class CounterWorkload implements Workload {
     int id = random.nextInt(COUNTER_COUNT);
     var increments = new ArrayList<>(List.of(runIncrement(id, false, client::execute)));
     for (int count = random.nextInt(6) == 0 ? random.nextInt(1, 5) : 0; count > 0; count--) {
-      SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
+      SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getSqlNodeCount()));
       increments.add(
           runIncrement(id, random.nextInt(3) == 0, connection::execute)
               .andFinally(connection::close));
@@ -74,7 +74,7 @@ final class CounterWorkload implements Workload {
                 result.requireSuccess();
                 minValues[id]++;
                 startRead(
-                    random.nextInt(cluster.getNodeCount()),
+                    random.nextInt(cluster.getSqlNodeCount()),
                     random.nextInt(4) == 0
                         ? "ORDER BY id LIMIT " + (id + 1)
                         : "WHERE id IN (%d, %d)".formatted(id, random.nextInt(COUNTER_COUNT)));

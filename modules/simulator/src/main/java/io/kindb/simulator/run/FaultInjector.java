@@ -1,6 +1,7 @@
 package io.kindb.simulator.run;
 
 import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -46,6 +47,7 @@ final class FaultInjector {
   private final int initialNodeCount;
   private final RollingUpgrade upgrade;
   private final DiskFaultInjector diskFaults;
+  private final GatewayFaultInjector gatewayFaults;
   private final Set<Integer> longOutageIndexes = new HashSet<>();
 
   private int decommissionedIndex = -1;
@@ -63,6 +65,7 @@ final class FaultInjector {
     random = simulation.getRandom();
     baseConditions = BASE_CONDITIONS.get(random.nextInt(BASE_CONDITIONS.size()));
     initialNodeCount = cluster.getNodeCount();
+    gatewayFaults = new GatewayFaultInjector(cluster, statistics);
     upgrade = new RollingUpgrade(cluster, statistics);
     diskFaults = new DiskFaultInjector(cluster, replicaCount, statistics);
   }
@@ -81,6 +84,7 @@ final class FaultInjector {
     }
     startBaseConditions();
     diskFaults.start();
+    gatewayFaults.start();
     if (simulation.getSeed() % 4 == 3) {
       statistics.countEvent("fault: short dead-node timeout");
       cluster.callAdmin(
@@ -125,11 +129,17 @@ final class FaultInjector {
     return nodeIndex == decommissionedIndex;
   }
 
+  /** Returns whether every gateway serves, and {@code status} lists no other. */
+  boolean areGatewaysSettled(AdminResponse.Status status) {
+    return gatewayFaults.areGatewaysSettled(status);
+  }
+
   /** Ends all faults and starts every node. */
   void stop() {
     stopped = true;
     upgrade.stop();
     diskFaults.stop();
+    gatewayFaults.stop();
     simulation.getNetwork().heal();
     simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
     for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {

@@ -77,7 +77,7 @@ final class OverlapWorkload implements Workload {
   }
 
   private Promise<Unit> runDelete(RowGraph graph) {
-    SimulatedConnection connection = cluster.connect(choices.drawIndex(cluster.getNodeCount()));
+    SimulatedConnection connection = cluster.connect(choices.drawIndex(cluster.getSqlNodeCount()));
     boolean deletesAliases = choices.drawChance(40);
     String sql = drawStatement(deletesAliases, graph.drawCondition());
     return connection

@@ -80,7 +80,7 @@ final class ReassignmentWorkload implements Workload {
             "BEGIN; UPDATE issue_users SET id = -id WHERE id = %d; COMMIT",
             "DELETE FROM issue_users WHERE id = %d",
             "BEGIN; DELETE FROM issue_users WHERE id = %d; SELECT FROM issues WHERE id = 0; COMMIT");
-    SimulatedConnection other = cluster.connect(choices.drawIndex(cluster.getNodeCount()));
+    SimulatedConnection other = cluster.connect(choices.drawIndex(cluster.getSqlNodeCount()));
     return client
         .execute("BEGIN; UPDATE issues SET assignee_id = 0 WHERE id = " + id)
         .then(

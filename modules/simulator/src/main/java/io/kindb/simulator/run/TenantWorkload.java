@@ -124,7 +124,7 @@ final class TenantWorkload implements Workload {
 
   /** A complete acknowledgement of the tenant's delete must still cover this project's tasks. */
   private void deletePendingDeleteProject(Tenant tenant) {
-    SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
+    SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getSqlNodeCount()));
     connection
         .execute(
             "DELETE FROM projects WHERE tenant_id = %1$d AND id = %2$d AND NOT EXISTS (SELECT 1 FROM tenants WHERE id = %1$d)"
@@ -180,7 +180,7 @@ final class TenantWorkload implements Workload {
   }
 
   private Promise<SqlResult> insertInvoice(Tenant tenant) {
-    SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
+    SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getSqlNodeCount()));
     int taskId = tenant.id() + random.nextInt(tenant.taskCount());
     return connection
         .execute("INSERT INTO invoices VALUES (%1$d, %1$d, %2$d)".formatted(tenant.id(), taskId))

@@ -164,7 +164,8 @@ final class UndoWorkload implements Workload {
 
   private Promise<Unit> undoAndCompare(
       Client client, int id, String undo, List<String> expectedRows) {
-    SimulatedConnection rival = cluster.connect(choices.random().nextInt(cluster.getNodeCount()));
+    SimulatedConnection rival =
+        cluster.connect(choices.random().nextInt(cluster.getSqlNodeCount()));
     if (choices.drawChance(30)) {
       var _ = rival.execute(undo).andFinally(rival::close);
     }

@@ -29,6 +29,9 @@ final class WorkloadMix {
     } else if (scenario.runsAllWorkloads()) {
       workloads.add(new TransferWorkload(choices.random(), statistics));
       workloads.add(new CounterWorkload(cluster, faults, statistics));
+      if (!cluster.listGateways().isEmpty()) {
+        workloads.add(new AdvisoryLockWorkload(statistics));
+      }
       if (choices.drawChance(70)) {
         workloads.add(new TenantWorkload(cluster, faults, statistics));
       }
