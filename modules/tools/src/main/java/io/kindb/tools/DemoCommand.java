@@ -15,13 +15,13 @@ import picocli.CommandLine.Option;
     name = "demo",
     description =
         "Serve a project tracker's traffic on a temporary cluster while constraints change, a node joins,"
-            + " a giant workspace is deleted and a node is killed. Check every answer.",
+            + " a giant workspace is deleted, and a node and a gateway are killed. Check every answer.",
     showDefaultValues = true)
 final class DemoCommand extends Subcommand {
   private static final int RATE_PER_PROCESSOR = 40;
   private static final int MAX_DEFAULT_RATE = 1000;
 
-  @Option(names = "--port", description = "SQL port of the first of six nodes.")
+  @Option(names = "--port", description = "SQL port of the first of six nodes and two gateways.")
   int basePort = 9433;
 
   @Option(names = "--rows", description = "Expected rows of the ordinary workspaces.")

@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 /** Starts a cluster, loads it, runs the {@link TrafficScenario}, checks the result and reports. */
 public final class Demo {
   private static final int NODE_COUNT = 5;
+  private static final int GATEWAY_COUNT = 2;
   private static final int PARTITION_COUNT = 64;
   private static final int LOAD_CONNECTION_COUNT = 10;
   private static final int MIX_CONNECTION_COUNT = 50;
@@ -55,10 +56,10 @@ public final class Demo {
   public void run() throws IOException, InterruptedException {
     try (var demoCluster = new DemoCluster()) {
       narrator.printStep(
-          "Starting %d node processes with %d partitions, three replicas each",
-          NODE_COUNT, PARTITION_COUNT);
+          "Starting %d nodes with %d partitions, three replicas each, and %d gateways",
+          NODE_COUNT, PARTITION_COUNT, GATEWAY_COUNT);
       LocalCluster cluster =
-          demoCluster.startNodes(NODE_COUNT, PARTITION_COUNT, settings.basePort());
+          demoCluster.startNodes(NODE_COUNT, GATEWAY_COUNT, PARTITION_COUNT, settings.basePort());
       try {
         DemoReport report = runOnCluster(cluster);
         report.printTo(output);
@@ -75,7 +76,7 @@ public final class Demo {
   private DemoReport runOnCluster(LocalCluster cluster) throws SQLException, InterruptedException {
     Database database =
         Database.createLocal(
-            cluster.getNodes().stream().map(node -> node.getAddress().toString()).toList());
+            cluster.getGateways().stream().map(node -> node.getAddress().toString()).toList());
     var pool = new SessionPool(database, LOAD_CONNECTION_COUNT);
     Dataset dataset = loadDataset(pool);
     try (var mix =
@@ -93,7 +94,7 @@ public final class Demo {
               0);
       giant.loadRows();
       narrator.printStep(
-          "Serving %,d requests/s over JDBC, and checking each answer", settings.rate());
+          "Serving %,d requests/s through the gateways, and checking each answer", settings.rate());
       var scenario = new TrafficScenario(cluster, session, narrator);
       GiantWorkspace.DeleteTimes times;
       try (Traffic traffic = mix.startTraffic(settings.rate())) {

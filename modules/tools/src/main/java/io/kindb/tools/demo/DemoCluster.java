@@ -28,13 +28,16 @@ final class DemoCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
-  LocalCluster startNodes(int nodeCount, int partitionCount, int basePort)
+  LocalCluster startNodes(int nodeCount, int gatewayCount, int partitionCount, int basePort)
       throws InterruptedException {
     ClusterDefinition definition = ClusterDefinition.create(nodeCount, partitionCount, basePort);
     ResourceBudget budget = definition.budget();
     long memoryBytes = Math.min(budget.memoryBytes(), MAX_NODE_MEMORY_BYTES);
     return LocalCluster.start(
-        directory, definition.withBudget(new ResourceBudget(memoryBytes, budget.loopCount())));
+        directory,
+        definition
+            .withBudget(new ResourceBudget(memoryBytes, budget.loopCount()))
+            .withGateways(gatewayCount));
   }
 
   /** Excludes the nodes' logs from the cleanup, and returns their directory. */

@@ -6,6 +6,7 @@ import io.kindb.bench.mix.Interval;
 import io.kindb.bench.mix.MixReport;
 import io.kindb.bench.mix.Traffic;
 import io.kindb.cli.cluster.LocalCluster;
+import io.kindb.cli.cluster.LocalNode;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -21,8 +22,10 @@ final class TrafficScenario {
   private static final Duration STEADY_DURATION = Duration.ofSeconds(5);
   private static final Duration KILL_DELAY = Duration.ofMillis(500);
 
-  /** Not node 0, which serves the scenario's own statements. Its clients must fail over. */
   private static final int KILLED_NODE_INDEX = 2;
+
+  /** Not the first, which serves the scenario's own statements. Its clients must fail over. */
+  private static final int KILLED_GATEWAY_INDEX = 1;
 
   /** Neither change alters an answer of the mix, so the model stays valid throughout. */
   private static final List<String> SCHEMA_CHANGES =
@@ -49,6 +52,13 @@ final class TrafficScenario {
     Thread.sleep(STEADY_DURATION);
     phases.put("steady state", traffic.startInterval());
     Thread.sleep(STEADY_DURATION);
+    phases.put("SIGKILL and restart of a gateway", traffic.startInterval());
+    LocalNode gateway = cluster.getGateways().get(KILLED_GATEWAY_INDEX);
+    narrator.printStep("Killing a gateway with SIGKILL; its clients move to the other one");
+    gateway.kill();
+    cluster.startNode(gateway.getIndex());
+    narrator.printStep("The gateway has joined again, under a new id");
+
     phases.put("constraint changes", traffic.startInterval());
     changeSchema();
     phases.put("node join", traffic.startInterval());
@@ -61,7 +71,8 @@ final class TrafficScenario {
     cluster.startNode(KILLED_NODE_INDEX);
     List<Integer> replicaCounts =
         session.queryRows(
-            "SELECT replica_count FROM kindb.nodes ORDER BY node_id", row -> row.getInt(1));
+            "SELECT replica_count FROM kindb.nodes WHERE NOT gateway ORDER BY node_id",
+            row -> row.getInt(1));
     narrator.printStep("Replicas per node, the new one last: %s", replicaCounts);
     return times;
   }
