@@ -6,6 +6,7 @@ All machines call the same methods in the same order. Each method acts only on t
 import argparse
 import contextlib
 import os
+import shlex
 import shutil
 import subprocess
 import time
@@ -21,7 +22,10 @@ ZONES = "abc"
 ECHO_PORT_OFFSET = 100
 BARRIER_PORT_OFFSET = 101
 READY_TIMEOUT_SECONDS = 90
+CHANGE_SCHEMA = Path(__file__).resolve().parent / "change-schema"
 KILL_MARKER = "measure-cluster has killed this node"
+GATEWAY_PORT_OFFSET = 20
+REFERENCE_START_DELAY_SECONDS = 10
 GIANT_CONNECTION_COUNT = 16
 GIANT_CASCADE_WAIT = "cascade_wait=60s"
 
@@ -35,6 +39,7 @@ class Cluster:
     addresses: list[tuple[str, int]]
     node_arguments: list[str]
     processes_by_index: dict[int, subprocess.Popen[bytes]] = field(default_factory=dict)
+    schema_change_count: int = 0
 
     def format_hosts(self, node_count: int | None = None) -> str:
         return ",".join(f"{host}:{port}" for host, port in self.addresses[:node_count])
@@ -102,6 +107,22 @@ class Machine:
                     "--join", cluster.format_hosts(len(self.options.servers)), *cluster.node_arguments])
                 self.node_process_ids.append(cluster.processes_by_index[index].pid)
 
+    def start_gateways(self, cluster: Cluster) -> str:
+        """All: starts a gateway on each generator's machine. Returns its address there, and elsewhere the nodes'."""
+        self.start_phase(f"{cluster.name}: gateways start")
+        hosts = cluster.format_hosts()
+        if self.is_generator:
+            name, port = f"{cluster.name}-gateway", self.options.port + GATEWAY_PORT_OFFSET
+            process = self.start_process(name, [
+                cluster.launcher, "gateway", "--advertise", self.options.host, "--port", port, "--join", hosts,
+                "--temp-dir", self.data_directory, *shlex.split(self.options.gateway_arguments)])
+            self.node_process_ids.append(process.pid)
+            hosts = f"{self.options.host}:{port}"
+            if not self.wait_for_sql(name, process, time.monotonic() + READY_TIMEOUT_SECONDS):
+                raise RuntimeError(f"the gateway at {hosts} is not ready; see {self.directory}/{name}.log")
+        self.barrier.wait_for_all()
+        return hosts
+
     def kill_nodes(self, cluster: Cluster, node_indexes: Iterable[int]) -> None:
         """Servers: kills their nodes among `node_indexes`."""
         for index in cluster.processes_by_index.keys() & node_indexes:
@@ -112,19 +133,37 @@ class Machine:
                 print(KILL_MARKER, file=log)
 
     def wait_until_ready(self, cluster: Cluster, node_indexes: Iterable[int]) -> None:
-        """Servers: waits until each of their nodes in `node_indexes` accepts SQL, or reports that it does not.
-
-        It reads the log, since /ready also fails for a node on a slow machine.
-        """
+        """Servers: waits until each of their nodes in `node_indexes` accepts SQL, or reports that it does not."""
         deadline = time.monotonic() + READY_TIMEOUT_SECONDS
         for index in cluster.processes_by_index.keys() & node_indexes:
             process, (host, port) = cluster.processes_by_index[index], cluster.addresses[index]
-            log_path = self.directory / f"{cluster.name}-node-{index}.log"
-            while " accepts SQL" not in log_path.read_text().rpartition(KILL_MARKER)[2]:
-                if process.poll() is not None or time.monotonic() > deadline:
-                    print(f"the node at {host}:{port} is not ready; exit status={process.poll()}", flush=True)
-                    break
-                time.sleep(0.5)
+            if not self.wait_for_sql(f"{cluster.name}-node-{index}", process, deadline):
+                print(f"the node at {host}:{port} is not ready; exit status={process.poll()}", flush=True)
+
+    def wait_for_sql(self, name: str, process: subprocess.Popen[bytes], deadline: float) -> bool:
+        """Reads the log, since /ready also fails for a node on a slow machine."""
+        while " accepts SQL" not in (self.directory / f"{name}.log").read_text().rpartition(KILL_MARKER)[2]:
+            if process.poll() is not None or time.monotonic() > deadline:
+                return False
+            time.sleep(0.5)
+        return True
+
+    def start_schema_changes(self, cluster: Cluster, count: int, period_seconds: float) -> None:
+        """Controller: starts the next `count` schema changes of `cluster`."""
+        if self.is_controller:
+            self.start_process(f"{cluster.name}-schema-changes", [
+                CHANGE_SCHEMA, "--host", cluster.format_hosts(1), "--first", cluster.schema_change_count,
+                "--count", count, "--period", period_seconds])
+            cluster.schema_change_count += count
+
+    def run_reference(self, name: str) -> None:
+        """All: runs --reference-command, if it is given. Its failure does not end the measurement."""
+        if self.options.reference_command:
+            self.start_phase(name)
+            start_second = int(self.barrier.wait_for_all()) + REFERENCE_START_DELAY_SECONDS
+            self.start_process(name, ["sh", "-c", self.options.reference_command], env={
+                **os.environ, "REFERENCE_START": str(start_second),
+                "REFERENCE_PREFIX": str(self.directory / name)}).wait()
 
     def run_admin(self, cluster: Cluster, command: str, *arguments: object) -> None:
         """Controller: runs an administrative command."""

@@ -2,10 +2,12 @@
 
 import contextlib
 import socket
+import struct
 import threading
 import time
 
 CONNECT_TIMEOUT_SECONDS = 300
+RELEASE_TIME = struct.Struct("d")
 
 
 def serve_barrier(listener: socket.socket, machine_count: int) -> None:
@@ -18,9 +20,10 @@ def serve_barrier(listener: socket.socket, machine_count: int) -> None:
             connection.setsockopt(socket.IPPROTO_TCP, option, 5)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 30_000)
     while connections := [connection for connection in connections if receive_arrival(connection)]:
+        release = RELEASE_TIME.pack(time.time())
         for connection in connections:
             with contextlib.suppress(OSError):  # The next receive_arrival reports it.
-                connection.sendall(b"x")
+                connection.sendall(release)
 
 
 def receive_arrival(connection: socket.socket) -> bool:
@@ -40,10 +43,13 @@ class MachineBarrier:
             self.server_thread.start()
         self.connection = connect_with_retry(controller_address)
 
-    def wait_for_all(self) -> None:
+    def wait_for_all(self) -> float:
+        """Returns the controller's Unix time of the release, which is the same on all machines."""
         self.connection.sendall(b"x")
-        if not self.connection.recv(1):
+        release = self.connection.recv(RELEASE_TIME.size, socket.MSG_WAITALL)
+        if not release:
             raise ConnectionError("the controller has ended the measurement")
+        return RELEASE_TIME.unpack(release)[0]
 
     def leave_barrier(self) -> None:
         """The controller waits until all machines have left."""
