@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
   private record TableName(NamespaceKey namespace, String name) {}
 
+  private record DerivationKey(int databaseId, Function<Catalog, ?> derivation) {}
+
+  private final Map<DerivationKey, Object> derivedValues = new ConcurrentHashMap<>(0);
   private final Catalog catalog;
   private final int partitionCount;
   private final IndexExpressions.Compiler compiler;
@@ -186,6 +191,15 @@ public final class Schema {
   public Catalog getCatalog(int databaseId) {
     Catalog selected = catalogsByDatabaseId.get(databaseId);
     return selected != null ? selected : catalog.selectDatabase(databaseId);
+  }
+
+  /** Returns the result of {@code derivation} for one database, and keeps it. Thread-safe. */
+  @SuppressWarnings("unchecked") // The key's derivation has computed the value.
+  public <T> T deriveValue(int databaseId, Function<Catalog, T> derivation) {
+    return (T)
+        derivedValues.computeIfAbsent(
+            new DerivationKey(databaseId, derivation),
+            _ -> derivation.apply(getCatalog(databaseId)));
   }
 
   public long getVersion() {

@@ -8,6 +8,7 @@ import io.kindb.sql.type.IntervalStyle;
 import io.kindb.sql.type.OutputStyle;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ public interface EvaluationContext {
 
   /** Returns the catalog that the statement runs under. */
   Catalog getCatalog();
+
+  /** Applies {@code derivation} to the catalog. The immutable result may be kept for both. */
+  default <T> T deriveFromCatalog(Function<Catalog, T> derivation) {
+    return derivation.apply(getCatalog());
+  }
 
   String getUserName();
 

@@ -526,4 +526,9 @@ public final class Frame extends FrameMemory {
   public Catalog getCatalog() {
     return getExecution().getCatalogSchema().getCatalog(getNameScope().databaseId());
   }
+
+  @Override
+  public <T> T deriveFromCatalog(Function<Catalog, T> derivation) {
+    return getExecution().getCatalogSchema().deriveValue(getNameScope().databaseId(), derivation);
+  }
 }

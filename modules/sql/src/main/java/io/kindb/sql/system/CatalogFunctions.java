@@ -35,6 +35,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that describe catalog objects. Most return NULL for an unknown OID. */
 public final class CatalogFunctions {
+  private static final CatalogIndex<CatalogConstraint> CONSTRAINTS_BY_OID =
+      new CatalogIndex<>(
+          CatalogConstraint::streamConstraints,
+          constraint -> (long) Oids.getConstraintOid(constraint));
+
   private CatalogFunctions() {}
 
   public static void register(FunctionRegistry registry) {
@@ -166,8 +171,7 @@ public final class CatalogFunctions {
   }
 
   private static @Nullable String formatConstraint(Arguments arguments, boolean pretty) {
-    return CatalogConstraint.streamConstraints(arguments.getContext().getCatalog())
-        .filter(constraint -> Oids.getConstraintOid(constraint) == arguments.getLong(0))
+    return CONSTRAINTS_BY_OID.findObjects(arguments.getContext(), arguments.getLong(0)).stream()
         .findFirst()
         .map(
             constraint ->
@@ -224,7 +228,8 @@ public final class CatalogFunctions {
       throw TableColumn.createUndefinedError(table, arguments.getText(1));
     }
     RelationEntry sequence =
-        RelationEntry.findByOid(catalog, Oids.getSequenceOid(catalog, column.sequenceId()));
+        RelationEntry.findByOid(
+            arguments.getContext(), Oids.getSequenceOid(catalog, column.sequenceId()));
     return sequence == null ? null : sequence.formatQualifiedName();
   }
 
@@ -239,6 +244,6 @@ public final class CatalogFunctions {
   }
 
   private static @Nullable RelationEntry findRelation(Arguments arguments) {
-    return RelationEntry.findByOid(arguments.getContext().getCatalog(), arguments.getLong(0));
+    return RelationEntry.findByOid(arguments.getContext(), arguments.getLong(0));
   }
 }

@@ -36,6 +36,10 @@ record Namespace(long oid, String name) {
             catalog.findNamespaceEntry(key).map(NamespaceEntry::id).orElse(0), key.schemaName());
   }
 
+  static Namespace describeEntry(NamespaceEntry entry) {
+    return entry.key().isPublic() ? PUBLIC : new Namespace(entry.id(), entry.key().schemaName());
+  }
+
   long getOid() {
     return oid;
   }

@@ -53,8 +53,7 @@ final class ReferenceFunctions {
                 RelationEntry.findByName(
                     context, Identifiers.parseQualifiedName(text, context.getDatabaseName())),
                 context),
-        (oid, context) ->
-            describeRelation(RelationEntry.findByOid(context.getCatalog(), oid), context));
+        (oid, context) -> describeRelation(RelationEntry.findByOid(context, oid), context));
     addType(
         registry,
         REGTYPE,

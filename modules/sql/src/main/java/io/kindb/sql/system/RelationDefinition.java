@@ -1,5 +1,7 @@
 package io.kindb.sql.system;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Role;
 import io.kindb.runtime.Promise;
@@ -8,8 +10,10 @@ import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.RowAccess;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +52,20 @@ final class RelationDefinition<R> {
   /** A row of {@link #appendRows}. */
   record CombinedRow<R, S>(@Nullable R own, @Nullable S appended) {}
 
+  /** The columns of names and OIDs that many rows share. */
+  private static final Pattern UNSELECTIVE_NAME =
+      Pattern.compile(".*(namespace|schema|schemaname|owner|typid|collation|classid|relam)");
+
   private final QualifiedName name;
   private final Origin<R> source;
   private final List<VirtualColumn> columns = new ArrayList<>();
   private final List<BiFunction<R, EvaluationContext, @Nullable Object>> accessors =
       new ArrayList<>();
+
+  /** By column index, the accessors that do not depend on the session. */
+  private final Map<Integer, Function<R, @Nullable Object>> plainAccessors = new HashMap<>();
+
+  private final Map<Integer, CatalogIndex<R>> indexesByColumn = new HashMap<>();
 
   /** Whether a role that may not read data may read the relation. */
   private boolean isMonitorAllowed;
@@ -95,6 +109,14 @@ final class RelationDefinition<R> {
    */
   RelationDefinition<R> addColumn(
       String columnName, SqlType type, Function<R, @Nullable Object> accessor) {
+    plainAccessors.put(columns.size(), accessor);
+    if (source instanceof CatalogSource<R>(var objects)
+        && (type == SqlType.OID || type == SqlType.NAME)
+        && !UNSELECTIVE_NAME.matcher(columnName).matches()) {
+      indexesByColumn.put(
+          columns.size(),
+          new CatalogIndex<>(objects, object -> widenIntegers(accessor.apply(object))));
+    }
     return addComputedColumn(columnName, type, (object, _) -> accessor.apply(object));
   }
 
@@ -107,7 +129,8 @@ final class RelationDefinition<R> {
   /** Adds columns that have {@code value} in every row. */
   RelationDefinition<R> addConstants(SqlType type, @Nullable Object value, String... columnNames) {
     for (String columnName : columnNames) {
-      addColumn(columnName, type, _ -> value);
+      plainAccessors.put(columns.size(), _ -> value);
+      addComputedColumn(columnName, type, (_, _) -> value);
     }
     return this;
   }
@@ -165,6 +188,18 @@ final class RelationDefinition<R> {
     for (int index = 0; index < columns.size(); index++) {
       BiFunction<R, EvaluationContext, @Nullable Object> accessor = accessors.get(index);
       int otherIndex = other.columns.indexOf(columns.get(index));
+      Function<R, @Nullable Object> key = plainAccessors.get(index);
+      Function<S, @Nullable Object> otherKey = other.plainAccessors.get(otherIndex);
+      if (isKeyColumn(index) && key != null && (otherIndex < 0 || otherKey != null)) {
+        combined.addColumn(
+            columns.get(index).name(),
+            columns.get(index).type(),
+            row ->
+                row.appended != null && otherKey != null
+                    ? otherKey.apply(row.appended)
+                    : row.own == null ? null : key.apply(row.own));
+        continue;
+      }
       combined.addComputedColumn(
           columns.get(index).name(),
           columns.get(index).type(),
@@ -200,6 +235,30 @@ final class RelationDefinition<R> {
     return streamObjects(context.getCatalog())
         .<@Nullable Object[]>map(object -> computeRow(object, context))
         .iterator();
+  }
+
+  boolean isKeyColumn(int columnIndex) {
+    return indexesByColumn.containsKey(columnIndex);
+  }
+
+  /**
+   * Returns the rows with one of {@code keys} in a key column. Each is computed when it is read.
+   */
+  List<@Nullable Object[]> findRows(EvaluationContext context, int columnIndex, List<Object> keys) {
+    CatalogIndex<R> index = requireNonNull(indexesByColumn.get(columnIndex));
+    List<R> objects =
+        keys.stream().flatMap(key -> index.findObjects(context, key).stream()).toList();
+    return new AbstractList<>() {
+      @Override
+      public @Nullable Object[] get(int position) {
+        return computeRow(objects.get(position), context);
+      }
+
+      @Override
+      public int size() {
+        return objects.size();
+      }
+    };
   }
 
   Promise<List<@Nullable Object[]>> readRows(SystemSources sources, EvaluationContext context) {
@@ -238,14 +297,14 @@ final class RelationDefinition<R> {
   private @Nullable Object[] computeRow(R object, EvaluationContext context) {
     @Nullable Object[] row = new Object[accessors.size()];
     for (int index = 0; index < row.length; index++) {
-      Object value = accessors.get(index).apply(object, context);
-      row[index] = value == null ? null : widenIntegers(value);
+      row[index] = widenIntegers(accessors.get(index).apply(object, context));
     }
     return row;
   }
 
-  private static Object widenIntegers(Object value) {
+  private static @Nullable Object widenIntegers(@Nullable Object value) {
     return switch (value) {
+      case null -> null;
       case Integer integer -> Long.valueOf(integer);
       case List<?> elements -> elements.stream().map(RelationDefinition::widenIntegers).toList();
       default -> value;

@@ -4,6 +4,8 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.NamespaceEntry;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.View;
 import io.kindb.sql.ast.Expression;
@@ -14,6 +16,7 @@ import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,9 +35,20 @@ record RelationEntry(
     @Nullable CatalogRelation userRelation,
     List<VirtualColumn> systemColumns) {
 
+  private static final CatalogIndex<RelationEntry> BY_OID =
+      new CatalogIndex<>(RelationEntry::streamEntries, RelationEntry::oid);
+  private static final CatalogIndex<RelationEntry> BY_NAME =
+      new CatalogIndex<>(
+          RelationEntry::streamEntries,
+          entry -> new QualifiedName(entry.namespace.name(), entry.name));
+
   /** Returns the relations in the order in which names are searched. */
   static Stream<RelationEntry> streamEntries(Catalog catalog) {
     List<RelationDefinition<?>> definitions = SystemRelations.getDefinitions();
+    var namespaces = new HashMap<NamespaceKey, Namespace>();
+    catalog
+        .streamObjects(NamespaceEntry.class)
+        .forEach(entry -> namespaces.put(entry.key(), Namespace.describeEntry(entry)));
     return Stream.concat(
         IntStream.range(0, definitions.size())
             .mapToObj(index -> describeSystemRelation(definitions.get(index), index)),
@@ -43,7 +57,9 @@ record RelationEntry(
                 relation ->
                     new RelationEntry(
                         Oids.getRelationOid(relation),
-                        Namespace.resolveNamespace(catalog, relation.getNamespace()),
+                        namespaces.computeIfAbsent(
+                            relation.getNamespace(),
+                            key -> Namespace.resolveNamespace(catalog, key)),
                         relation.getName(),
                         relation,
                         relation instanceof CatalogRelation.OfView(View view)
@@ -51,15 +67,11 @@ record RelationEntry(
                             : List.of())));
   }
 
-  static @Nullable RelationEntry findByOid(Catalog catalog, long oid) {
-    return streamEntries(catalog).filter(entry -> entry.oid == oid).findFirst().orElse(null);
+  static @Nullable RelationEntry findByOid(EvaluationContext context, long oid) {
+    return BY_OID.findObjects(context, oid).stream().findFirst().orElse(null);
   }
 
   static @Nullable RelationEntry findByName(EvaluationContext context, QualifiedName name) {
-    List<RelationEntry> candidates =
-        streamEntries(context.getCatalog())
-            .filter(entry -> entry.name.equals(name.name()))
-            .toList();
     Stream<String> schemaNames =
         name.schema() != null
             ? Stream.of(name.schema())
@@ -69,7 +81,7 @@ record RelationEntry(
     return schemaNames
         .flatMap(
             schemaName ->
-                candidates.stream().filter(entry -> entry.namespace.name().equals(schemaName)))
+                BY_NAME.findObjects(context, new QualifiedName(schemaName, name.name())).stream())
         .findFirst()
         .orElse(null);
   }

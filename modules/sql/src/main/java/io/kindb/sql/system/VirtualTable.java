@@ -54,6 +54,17 @@ public final class VirtualTable {
     return definition.iterateRows(context);
   }
 
+  /** Returns whether {@link #findRows} accepts the column, in which few rows share a value. */
+  public boolean isKeyColumn(int columnIndex) {
+    return definition.isKeyColumn(columnIndex);
+  }
+
+  /** Returns the rows with one of {@code keys} in a column. Each is computed when it is read. */
+  public List<@Nullable Object[]> findRows(
+      EvaluationContext context, int columnIndex, List<Object> keys) {
+    return definition.findRows(context, columnIndex, keys);
+  }
+
   /** Yields all rows, with values in the order of {@link #getColumns}. */
   public Promise<List<@Nullable Object[]>> readRows(EvaluationContext context) {
     return Promise.start(() -> definition.readRows(sources, context));
