@@ -166,14 +166,18 @@ class TenantQueryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "c.body = t.status LIMIT 1",
-        "c.body = t.status AND c.id > t.id",
-        "lower(c.body) = lower(t.status)"
-      })
-  @ExpectedFailure("only a single equality of columns has an exact set form")
+  @ValueSource(strings = {"c.body = t.status LIMIT 1", "lower(c.body) = lower(t.status)"})
   void otherExistsWithoutIndexScansItsTableOnce(String condition) {
+    assertHasNoSubplan(condition);
+  }
+
+  @Test
+  @ExpectedFailure("only a single equality has an exact set form")
+  void existsWithTwoOuterConditionsScansItsTableOnce() {
+    assertHasNoSubplan("c.body = t.status AND c.id > t.id");
+  }
+
+  private void assertHasNoSubplan(String condition) {
     String query =
         "EXPLAIN SELECT count(*) FROM tasks t WHERE EXISTS (SELECT FROM comments c WHERE %s)"
             .formatted(condition);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BoundSimpleCase(List<BoundExpression> operands) implements BoundExpression {
   /** The value of the subject. It is evaluated on a row that holds only that value. */
-  record Subject(SqlType type) implements BoundExpression {
+  public record Subject(SqlType type) implements BoundExpression {
     @Override
     public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
       return row[0];

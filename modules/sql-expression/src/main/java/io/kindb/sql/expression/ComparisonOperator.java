@@ -43,6 +43,18 @@ public enum ComparisonOperator {
     };
   }
 
+  /** Returns the operator that gives the opposite result. */
+  public ComparisonOperator negate() {
+    return switch (this) {
+      case EQUAL -> NOT_EQUAL;
+      case NOT_EQUAL -> EQUAL;
+      case LESS -> GREATER_OR_EQUAL;
+      case LESS_OR_EQUAL -> GREATER;
+      case GREATER -> LESS_OR_EQUAL;
+      case GREATER_OR_EQUAL -> LESS;
+    };
+  }
+
   /** Compares two values of {@code type}. Yields null if either is null. */
   public @Nullable Boolean apply(
       SqlType type, @Nullable Object left, @Nullable Object right, EvaluationContext context) {

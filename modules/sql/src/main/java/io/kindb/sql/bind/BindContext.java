@@ -57,7 +57,7 @@ public final class BindContext {
   private final SystemRelations systemRelations;
   private final ParameterTypes parameterTypes;
   private final NameScope nameScope;
-  private final Supplier<Schema> schemaSupplier;
+  private Supplier<Schema> schemaSupplier;
   private final ExpressionBinder binder;
   private final IndexBindings indexes;
   private final SlotTable slots = new SlotTable();
@@ -161,6 +161,12 @@ public final class BindContext {
   /** A view's stored text may have forms that only release 0.4.0 wrote. */
   boolean isBindingStoredView() {
     return isStoredView || views.isExpanding();
+  }
+
+  /** Drops the reference to the caller's transaction, since a plan retains this. */
+  public void releaseCaller() {
+    Schema usedSchema = getSchema();
+    schemaSupplier = () -> usedSchema;
   }
 
   /** Makes the binding record what the names of the statement's own text resolve to. */

@@ -245,7 +245,8 @@ final class CallCollector {
         List.copyOf(aggregateIndexes.calls),
         List.copyOf(aggregateIndexes.columnIndexes),
         new RetainedColumns(groupedColumns, columnCount),
-        deterministic);
+        deterministic,
+        /* inputOrder= */ List.of());
   }
 
   /** {@code readColumns} are those that the calls and the nodes above them read. */

@@ -10,11 +10,12 @@ import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.logical.DesiredOrder;
 import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.LogicalPlan.LockRowsNode;
 import io.kindb.sql.logical.LogicalPlan.ProjectNode;
-import io.kindb.sql.logical.LogicalPlan.SortNode;
+import io.kindb.sql.logical.OrderRewriter;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 final class LockBinder {
   private final List<JoinTree.Stored> tables;
   private final RowLocker locker;
+  private final OrderRewriter orders;
 
   /**
    * Locks {@code tables} for the rows of {@code tree} that satisfy the {@code conjuncts} of WHERE.
@@ -35,6 +37,7 @@ final class LockBinder {
       List<JoinTree.Stored> tables,
       List<BoundExpression> conjuncts) {
     this.tables = tables;
+    orders = new OrderRewriter(context.getSlots());
     var conditions = new ArrayList<BoundExpression>();
     var outerJoins = new ArrayList<RowLocker.OuterJoin>();
     collectJoins(tree, conditions, outerJoins);
@@ -62,14 +65,13 @@ final class LockBinder {
    * position.
    *
    * @param order the order of {@code values}
-   * @param isBlockOrder as in {@link SortNode}; all keys are then columns of {@code input}
    */
   LogicalPlan planLockedOutputs(
       LogicalPlan input,
       int columnCount,
       List<BoundExpression> values,
       RowOrder order,
-      boolean isBlockOrder,
+      boolean limited,
       Query.RowLock clause) {
     var outputs = new ArrayList<>(values);
     LogicalPlan rows = input;
@@ -85,14 +87,15 @@ final class LockBinder {
               key.columnIndex(),
               new BoundColumn(columns.size(), value.type(), value.typeModifier()));
         }
-        int keyIndex = isBlockOrder ? ((BoundColumn) value).index() : columns.size();
+        int keyIndex = value instanceof BoundColumn column ? column.index() : columns.size();
         keys.add(new RowOrder.Key(keyIndex, key.type(), key.descending(), key.nullsFirst()));
-        if (!isBlockOrder) {
+        if (keyIndex == columns.size()) {
           columns.add(value);
         }
       }
+      var desired = new DesiredOrder(List.copyOf(keys), limited);
       addTieBreakers(keys);
-      rows = SortNode.of(ProjectNode.of(input, columns), new RowOrder(keys), isBlockOrder);
+      rows = orders.createSort(ProjectNode.of(input, columns), new RowOrder(keys), desired);
     }
     return ProjectNode.of(
         new LockRowsNode(

@@ -9,7 +9,7 @@ import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.LogicalPlan.DistinctNode;
 import io.kindb.sql.logical.LogicalPlan.ProjectNode;
-import io.kindb.sql.logical.LogicalPlan.SortNode;
+import io.kindb.sql.logical.OrderRewriter;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,8 +34,7 @@ record OutputBinder(
     List<BoundColumn> distinctColumns) {
   private static final BoundConstant UNUSED_COLUMN = new BoundConstant(null, SqlType.ANY);
 
-  /** {@code isBlockOrder} is that of the {@link SortNode}. */
-  LogicalPlan planOutputs(LogicalPlan input, boolean isBlockOrder, boolean limited) {
+  LogicalPlan planOutputs(LogicalPlan input, boolean limited) {
     var keyIndexes = new BitSet();
     order.keys().forEach(key -> keyIndexes.set(key.columnIndex()));
     distinctColumns.forEach(column -> keyIndexes.set(column.index()));
@@ -50,12 +49,12 @@ record OutputBinder(
           .forEach(postponedIndexes::set);
     }
     if (postponedIndexes.isEmpty()) {
-      return planKeys(ProjectNode.of(planSetCalls(input, 0, _ -> true), values), 0, isBlockOrder);
+      return planKeys(ProjectNode.of(planSetCalls(input, 0, _ -> true), values), 0, limited);
     }
     return postponesSetCalls
         ? planFinalValues(
             planSetCalls(
-                planSortedRows(input, postponedIndexes, isBlockOrder, true),
+                planSortedRows(input, postponedIndexes, limited, true),
                 values.size(),
                 postponedIndexes::get),
             postponedIndexes)
@@ -63,7 +62,7 @@ record OutputBinder(
             planSortedRows(
                 planSetCalls(input, 0, index -> !postponedIndexes.get(index)),
                 postponedIndexes,
-                isBlockOrder,
+                limited,
                 false),
             postponedIndexes);
   }
@@ -94,7 +93,7 @@ record OutputBinder(
 
   /** The rows hold the input columns that are still needed, followed by the outputs so far. */
   private LogicalPlan planSortedRows(
-      LogicalPlan input, BitSet postponedIndexes, boolean isBlockOrder, boolean postponesSetCalls) {
+      LogicalPlan input, BitSet postponedIndexes, boolean limited, boolean postponesSetCalls) {
     BitSet readColumns =
         context.getSlots().collectColumns(postponedIndexes.stream().mapToObj(values::get).toList());
     if (postponesSetCalls) {
@@ -109,7 +108,7 @@ record OutputBinder(
     for (int index = 0; index < values.size(); index++) {
       expressions.add(postponedIndexes.get(index) ? UNUSED_COLUMN : values.get(index));
     }
-    return planKeys(ProjectNode.of(input, expressions), calls.getColumnCount(), isBlockOrder);
+    return planKeys(ProjectNode.of(input, expressions), calls.getColumnCount(), limited);
   }
 
   private LogicalPlan planFinalValues(LogicalPlan input, BitSet postponedIndexes) {
@@ -126,7 +125,7 @@ record OutputBinder(
   }
 
   /** Sorts and deduplicates rows whose outputs start at column {@code offset}. */
-  private LogicalPlan planKeys(LogicalPlan input, int offset, boolean isBlockOrder) {
+  private LogicalPlan planKeys(LogicalPlan input, int offset, boolean limited) {
     List<RowOrder.Key> keys =
         order.keys().stream()
             .map(
@@ -134,7 +133,8 @@ record OutputBinder(
                     new RowOrder.Key(
                         offset + key.columnIndex(), key.type(), key.descending(), key.nullsFirst()))
             .toList();
-    LogicalPlan sorted = SortNode.of(input, new RowOrder(keys), isBlockOrder);
+    LogicalPlan sorted =
+        new OrderRewriter(context.getSlots()).createSort(input, new RowOrder(keys), limited);
     List<BoundColumn> columns =
         distinctColumns.stream()
             .map(

@@ -11,8 +11,8 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.LogicalPlan.LimitNode;
 import io.kindb.sql.logical.LogicalPlan.ProjectNode;
-import io.kindb.sql.logical.LogicalPlan.SortNode;
 import io.kindb.sql.logical.LogicalPlan.ValuesNode;
+import io.kindb.sql.logical.OrderRewriter;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -77,8 +77,9 @@ final class QueryBinder {
           "an expression in the ORDER BY of UNION, INTERSECT or EXCEPT");
     }
     LogicalPlan sorted =
-        SortNode.of(
-            ProjectNode.of(body.root(), outputs.getValues()), order, /* isBlockOrder= */ false);
+        new OrderRewriter(environment.context().getSlots())
+            .createSort(
+                ProjectNode.of(body.root(), outputs.getValues()), order, query.limit() != null);
     return new BoundQuery(planLimit(Scope.createEmpty(environment), query, sorted), body.columns());
   }
 

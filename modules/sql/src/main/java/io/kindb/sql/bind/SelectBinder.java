@@ -107,15 +107,11 @@ final class SelectBinder {
       correlation.recordConjuncts(select, conjuncts);
     }
     boolean plainRows = !grouped && calls.isEmpty();
-    DesiredOrder desiredOrder = plainRows ? translateOrder(order) : DesiredOrder.NONE;
     LogicalPlan source =
         DerivedTableRewriter.mergeSoleTable(
             context.getSlots(),
-            new JoinBlock(from.tree(), conjuncts, collectReadColumns(keys, having), desiredOrder));
-    boolean isBlockOrder =
-        source instanceof JoinBlock block
-            && block.order().equals(desiredOrder)
-            && !desiredOrder.keys().isEmpty();
+            new JoinBlock(
+                from.tree(), conjuncts, collectReadColumns(keys, having), DesiredOrder.NONE));
     LogicalPlan plan = grouped ? planGrouping(source, keys, having) : source;
     List<JoinTree.Stored> lockedTables = listLockedTables(plainRows && distinctColumns.isEmpty());
     if (lockedTables.isEmpty()) {
@@ -123,8 +119,7 @@ final class SelectBinder {
       readColumns.or(context.getSlots().collectColumns(calls.listGroupedExpressions()));
       plan =
           new OutputBinder(context, calls, outputs.getValues(), order, distinctColumns)
-              .planOutputs(
-                  calls.planWindows(plan, readColumns), isBlockOrder, query.limit() != null);
+              .planOutputs(calls.planWindows(plan, readColumns), query.limit() != null);
     } else {
       context.recordRowLock();
       plan =
@@ -134,7 +129,7 @@ final class SelectBinder {
                   fromBinder.getColumnCount(),
                   outputs.getValues(),
                   order,
-                  isBlockOrder,
+                  query.limit() != null,
                   Objects.requireNonNull(query.lock()));
     }
     plan = QueryBinder.planLimit(from.scope(), query, plan);
@@ -161,19 +156,6 @@ final class SelectBinder {
         .forEach(expressions::addAll);
     expressions.addAll(calls.listAggregatedExpressions());
     return context.getSlots().collectColumns(expressions);
-  }
-
-  /** Expresses an order of the outputs in terms of the FROM clause, if all its keys are columns. */
-  private DesiredOrder translateOrder(RowOrder order) {
-    List<BoundExpression> values = outputs.getValues();
-    var keys = new ArrayList<RowOrder.Key>();
-    for (RowOrder.Key key : order.keys()) {
-      if (!(values.get(key.columnIndex()) instanceof BoundColumn column)) {
-        return DesiredOrder.NONE;
-      }
-      keys.add(new RowOrder.Key(column.index(), key.type(), key.descending(), key.nullsFirst()));
-    }
-    return new DesiredOrder(keys, query.limit() != null);
   }
 
   private List<BoundColumn> resolveDistinctColumns(RowOrder order) {

@@ -10,6 +10,11 @@ public record Append(List<Operator> inputs) implements Operator {
   }
 
   @Override
+  public RowSource openForSort(Frame frame, long keptRowCount) {
+    return ConcatenatedSource.of(inputs, input -> input.openMeasuredForSort(frame, keptRowCount));
+  }
+
+  @Override
   public PlanDescription describe() {
     return PlanDescription.of("Append", inputs.toArray(new Operator[0]));
   }

@@ -22,12 +22,12 @@ final class CatalogRows {
   CatalogRows(VirtualTable table, Frame rootFrame) {
     this.table = table;
     this.rootFrame = rootFrame;
-  }
-
-  Iterator<@Nullable Object[]> openScan() {
     if (CopyMark.precedesPublication(rootFrame.getCatalog())) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
+  }
+
+  Iterator<@Nullable Object[]> openScan() {
     if (++scanCount == 2) {
       copy = tryCopyRows();
     }

@@ -36,7 +36,8 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
 
   @Override
   public RowSource openForSort(Frame frame, long keptRowCount) {
-    return input instanceof Project
+    return input instanceof Project inner
+            && inner.expressions.stream().anyMatch(frame::hasSideEffects)
         ? open(frame, NO_LIMIT)
         : projectRows(frame, input.openMeasuredForSort(frame, keptRowCount), NO_LIMIT, expressions);
   }

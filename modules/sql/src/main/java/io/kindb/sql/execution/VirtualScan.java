@@ -8,13 +8,21 @@ import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundParameter;
 import io.kindb.sql.system.VirtualTable;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a system relation, which may omit rows that fail {@code predicate}. */
-public record VirtualScan(VirtualTable table, BoundExpression predicate) implements Operator {
+/**
+ * Reads a system relation, which may omit rows that fail {@code predicate}.
+ *
+ * @param keyConditions those of {@code predicate} that an index can apply
+ */
+public record VirtualScan(
+    VirtualTable table, BoundExpression predicate, List<CatalogKeys> keyConditions)
+    implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     if (table.isStreamed()) {
@@ -27,13 +35,33 @@ public record VirtualScan(VirtualTable table, BoundExpression predicate) impleme
               .computeOnce(
                   table,
                   root -> root.readClusterState(() -> Promise.of(new CatalogRows(table, root))));
-      return RowSource.defer(rows.map(source -> frame.createSource(source.openScan())));
+      return RowSource.defer(rows.then(source -> openRows(frame, source)).map(frame::createSource));
     }
     Promise<List<@Nullable Object[]>> rows =
         frame
             .getExecution()
             .computeOnce(table, root -> root.readClusterState(() -> table.readRows(root)));
     return RowSource.defer(rows.map(allRows -> frame.createSource(allRows.iterator())));
+  }
+
+  /** A key that cannot be evaluated leaves its error to a row that the other conditions accept. */
+  private Promise<Iterator<@Nullable Object[]>> openRows(Frame frame, CatalogRows source) {
+    if (keyConditions.isEmpty()) {
+      return Promise.of(source.openScan());
+    }
+    return Promise.start(() -> frame.evaluateOnce(_ -> findFewestRows(frame).iterator()))
+        .recover(
+            failure ->
+                Filter.isDataException(failure)
+                    ? Promise.of(source.openScan())
+                    : Promise.failed(failure));
+  }
+
+  private List<@Nullable Object[]> findFewestRows(Frame frame) {
+    return keyConditions.stream()
+        .map(keys -> table.findRows(frame, keys.columnIndex(), keys.evaluateKeys(frame)))
+        .min(Comparator.comparingInt(List::size))
+        .orElseThrow();
   }
 
   /** Returns, by column name, the integers below which a value fails the predicate. */
@@ -52,6 +80,7 @@ public record VirtualScan(VirtualTable table, BoundExpression predicate) impleme
 
   @Override
   public PlanDescription describe() {
-    return PlanDescription.of("System Scan on " + table.getName());
+    return PlanDescription.of(
+        (keyConditions.isEmpty() ? "System Scan on " : "System Lookup on ") + table.getName());
   }
 }

@@ -15,6 +15,7 @@ import io.kindb.sql.logical.LogicalPlan.JoinBlock;
 import io.kindb.sql.logical.LogicalPlan.LockRowsNode;
 import io.kindb.sql.logical.LogicalPlan.ProjectNode;
 import io.kindb.sql.logical.LogicalPlan.SortNode;
+import io.kindb.sql.logical.LogicalPlan.WindowNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -118,6 +119,7 @@ public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
       case FilterNode filter -> pushThroughFilter(filter, predicates);
       case AggregateNode aggregate when aggregate.groupingSets().isEmpty() ->
           pushThroughGrouping(aggregate, predicates);
+      case WindowNode window -> pushThroughWindow(window, predicates);
       case LockRowsNode locking ->
           new LockRowsNode(
               pushFilter(locking.input(), predicates),
@@ -159,11 +161,12 @@ public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
 
   /**
    * Returns whether a filter that moves into {@code plan} can change which of several equal rows
-   * its DISTINCT ON keeps, since the filter can change the access path.
+   * its DISTINCT ON keeps or its window numbers first, since the filter can change the access path.
    */
   static boolean resolvesTies(LogicalPlan plan) {
     return switch (plan) {
       case DistinctNode node -> node.hasOtherColumns() || resolvesTies(node.input());
+      case WindowNode _ -> true;
       case JoinBlock block -> resolvesTies(block.tree());
       case AppendNode node -> node.inputs().stream().anyMatch(DerivedTableRewriter::resolvesTies);
       case SortNode node -> resolvesTies(node.input());
@@ -232,8 +235,17 @@ public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
                                     .get(column.index() - aggregate.inputColumnCount())))
                 .toList());
     return FilterNode.of(
-        aggregate.withInput(input),
+        aggregate.withInput(input, aggregate.inputOrder()),
         predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
+  }
+
+  private LogicalPlan pushThroughWindow(WindowNode window, List<BoundExpression> predicates) {
+    var rewriter = new WindowRewriter(slots, window);
+    List<BoundExpression> pushed =
+        predicates.stream().filter(rewriter::readsOnlyPartitionKeys).toList();
+    List<BoundExpression> kept = Conjuncts.removeAll(predicates, pushed);
+    return FilterNode.of(
+        window.withInput(rewriter.limitInput(pushFilter(window.input(), pushed), kept)), kept);
   }
 
   private LogicalPlan pruneColumns(LogicalPlan plan, BitSet readColumns) {

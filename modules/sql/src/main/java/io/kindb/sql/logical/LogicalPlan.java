@@ -44,6 +44,10 @@ public sealed interface LogicalPlan {
       return new JoinBlock(tree, newConjuncts, readColumns, order);
     }
 
+    JoinBlock withOrder(DesiredOrder newOrder) {
+      return new JoinBlock(tree, conjuncts, readColumns, newOrder);
+    }
+
     /** See {@link JoinTree#extractConditions}. */
     public JoinBlock hoistConditions() {
       var conditions = new ArrayList<BoundExpression>();
@@ -82,10 +86,7 @@ public sealed interface LogicalPlan {
     }
   }
 
-  /**
-   * If {@code isBlockOrder}, the order is the one that the {@link JoinBlock} below desires, and
-   * only projections and filters lie between.
-   */
+  /** If {@code isBlockOrder}, {@link OrderRewriter} has passed the order to the blocks below. */
   record SortNode(LogicalPlan input, RowOrder order, boolean isBlockOrder) implements LogicalPlan {
     public static LogicalPlan of(LogicalPlan input, RowOrder order, boolean isBlockOrder) {
       return order.keys().isEmpty() ? input : new SortNode(input, order, isBlockOrder);
@@ -103,6 +104,7 @@ public sealed interface LogicalPlan {
     }
   }
 
+  /** {@code inputOrder} is the order that the block below desires, and may have no keys. */
   record AggregateNode(
       LogicalPlan input,
       int inputColumnCount,
@@ -111,9 +113,10 @@ public sealed interface LogicalPlan {
       List<AggregateCall> calls,
       List<Integer> resultIndexes,
       RetainedColumns retained,
-      boolean deterministic)
+      boolean deterministic,
+      List<RowOrder.Key> inputOrder)
       implements LogicalPlan {
-    AggregateNode withInput(LogicalPlan newInput) {
+    AggregateNode withInput(LogicalPlan newInput, List<RowOrder.Key> newInputOrder) {
       return new AggregateNode(
           newInput,
           inputColumnCount,
@@ -122,7 +125,8 @@ public sealed interface LogicalPlan {
           calls,
           resultIndexes,
           retained,
-          deterministic);
+          deterministic,
+          newInputOrder);
     }
   }
 
@@ -135,7 +139,19 @@ public sealed interface LogicalPlan {
       WindowFrame<BoundExpression> windowFrame,
       int resultIndex,
       RetainedColumns retained)
-      implements LogicalPlan {}
+      implements LogicalPlan {
+    WindowNode withInput(LogicalPlan newInput) {
+      return new WindowNode(
+          newInput,
+          function,
+          sortExpressions,
+          partitionKeyCount,
+          order,
+          windowFrame,
+          resultIndex,
+          retained);
+    }
+  }
 
   record ProjectSetNode(
       LogicalPlan input,

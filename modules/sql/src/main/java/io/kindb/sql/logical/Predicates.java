@@ -39,6 +39,10 @@ public record Predicates(SlotTable slots) {
     };
   }
 
+  static BoundExpression negateCondition(BoundExpression condition) {
+    return new BoundComparison(ComparisonOperator.EQUAL, condition, BoundConstant.FALSE);
+  }
+
   /** Removes the cast of a {@code varchar} column to {@code text}, which keeps value and order. */
   public static BoundExpression removeTextCast(BoundExpression expression) {
     return expression instanceof BoundCast cast

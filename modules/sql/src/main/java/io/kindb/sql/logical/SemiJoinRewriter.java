@@ -35,10 +35,12 @@ import java.util.stream.Stream;
  */
 public final class SemiJoinRewriter {
   private final SlotTable slots;
+  private final Guards guards;
   private final Predicates predicates;
   private final Map<BoundSlot, List<BoundExpression>> formsBySlot = new HashMap<>();
 
-  public SemiJoinRewriter(SlotTable slots) {
+  public SemiJoinRewriter(SlotTable slots, Guards guards) {
+    this.guards = guards;
     this.slots = slots;
     predicates = new Predicates(slots);
   }
@@ -82,7 +84,9 @@ public final class SemiJoinRewriter {
     if (slots.getSlot(slot) instanceof Subquery query && query.kind() == Subquery.Kind.EXISTS) {
       // The set form can be NULL where EXISTS is false.
       return listOtherForms(slot, block).stream()
-          .map(form -> negateCondition(new BoundCoalesce(List.of(form, BoundConstant.FALSE))))
+          .map(
+              form ->
+                  Predicates.negateCondition(new BoundCoalesce(List.of(form, BoundConstant.FALSE))))
           .toList();
     }
     // NOT IN is NOT EXISTS only if neither side has a NULL.
@@ -90,13 +94,9 @@ public final class SemiJoinRewriter {
         && membership.value() instanceof BoundColumn column
         && excludesNull(block, column.index())
         && excludesNull(slots.getSubplan(membership.query()), 0)) {
-      return listOtherForms(slot, block).stream().map(SemiJoinRewriter::negateCondition).toList();
+      return listOtherForms(slot, block).stream().map(Predicates::negateCondition).toList();
     }
     return List.of();
-  }
-
-  private static BoundExpression negateCondition(BoundExpression condition) {
-    return new BoundComparison(ComparisonOperator.EQUAL, condition, BoundConstant.FALSE);
   }
 
   /** Returns whether {@link #listOtherForms} has converted {@code query}, or has created it. */
@@ -153,10 +153,19 @@ public final class SemiJoinRewriter {
       case ProjectNode node -> createSetForms(exists, query, node.input(), isExact);
       case SortNode node -> createSetForms(exists, query, node.input(), isExact);
       case DistinctNode node -> createSetForms(exists, query, node.input(), isExact);
-      case LimitNode node -> createSetForms(exists, query, node.input(), /* isExact= */ false);
+      case LimitNode node ->
+          createSetForms(exists, query, node.input(), isExact && keepsFirstRow(node));
       case JoinBlock block -> decorrelateBlock(exists, query, block.hoistConditions(), isExact);
       default -> List.of();
     };
+  }
+
+  private boolean keepsFirstRow(LimitNode node) {
+    var zero = new BoundConstant(0L, SqlType.BIGINT);
+    return node.offset() instanceof BoundConstant(Object offset, _, _)
+        && offset == null
+        && guards.getOutcome(new BoundComparison(ComparisonOperator.GREATER, node.count(), zero))
+            == Guards.Outcome.TRUE;
   }
 
   /**
@@ -177,12 +186,18 @@ public final class SemiJoinRewriter {
     for (BoundExpression conjunct : block.conjuncts()) {
       if (conjunct instanceof BoundComparison(var operator, var left, var right)
           && operator == ComparisonOperator.EQUAL
-          && (left instanceof BoundColumn ? left : right) instanceof BoundColumn element
-          && (left instanceof BoundColumn ? right : left) instanceof BoundSlot key
-          && slots.getSlot(key) instanceof Slot.Argument argument) {
+          && isSetElement(slots.readsArgument(left) ? right : left)
+          && isSetKey(slots.readsArgument(left) ? left : right)) {
+        BoundExpression element = slots.readsArgument(left) ? right : left;
+        BoundExpression key = slots.readsArgument(left) ? left : right;
         BoundSlot membership =
             slots.addMembership(
-                query.operands().get(argument.index()),
+                key.rewrite(
+                    node ->
+                        node instanceof BoundSlot slot
+                                && slots.getSlot(slot) instanceof Slot.Argument argument
+                            ? query.operands().get(argument.index())
+                            : null),
                 ProjectNode.of(rows, List.of(element)),
                 element.type(),
                 query.effects());
@@ -193,6 +208,20 @@ public final class SemiJoinRewriter {
       }
     }
     return forms;
+  }
+
+  private boolean isSetElement(BoundExpression value) {
+    return !value.containsMatch(BoundSlot.class::isInstance)
+        && value.containsMatch(BoundColumn.class::isInstance)
+        && predicates.isInfallible(value);
+  }
+
+  /** The set form evaluates the key also if the subquery has no row, so it must not fail. */
+  private boolean isSetKey(BoundExpression value) {
+    return slots.readsOnlyOuterColumns(value)
+        && predicates.isInfallible(
+            value.rewrite(
+                node -> node instanceof BoundSlot ? new BoundColumn(0, node.type(), -1) : null));
   }
 
   /** NOT NULL is no proof, because the snapshot may be older than that constraint. */

@@ -156,8 +156,11 @@ public final class SlotTable {
                             || slot instanceof Subquery
                             || slot instanceof SetMembership)
                         || slot.operands().stream().anyMatch(BoundExpression::isVolatile))
-        || findSubqueries(expression)
-            .anyMatch(query -> volatileSubplanIndexes.get(query.planIndex()));
+        || findSubqueries(expression).anyMatch(this::isVolatileSubquery);
+  }
+
+  boolean isVolatileSubquery(Subquery query) {
+    return volatileSubplanIndexes.get(query.planIndex());
   }
 
   /**

@@ -237,11 +237,23 @@ final class AccessPathChooser {
     IndexScan.Bound lowerBound = applyBound(restrictions.findLowerBound(nextColumnId), applied);
     IndexScan.Bound upperBound = applyBound(restrictions.findUpperBound(nextColumnId), applied);
     OrderMatcher.Match order =
-        new OrderMatcher(context, node, restrictions, desiredOrder)
-            .matchOrder(columns, prefix, !isLookup);
+        desiredOrder.isGrouped() && !canSortGroups(index, prefix)
+            ? OrderMatcher.Match.NONE
+            : new OrderMatcher(context, node, restrictions, desiredOrder)
+                .matchOrder(columns, prefix, !isLookup);
     var scan =
         new IndexScan(node.source(), index, prefix, lowerBound, upperBound, order.direction());
     return new Choice(scan, applied, order, estimateScan(scan, applied));
+  }
+
+  /** If a page of groups has most of the table, an unordered scan reads it far faster. */
+  private boolean canSortGroups(@Nullable IndexSchema index, KeyPrefix prefix) {
+    return context.isEnabled(OptimizerOptions.Rewrite.SORTED_GROUPS)
+        && (index == null
+            || !prefix.values().isEmpty()
+            || NodeEstimator.LIMIT_ROW_COUNT
+                    * selectivity.estimateValueFraction(index.getKeyColumns().getFirst())
+                < 1);
   }
 
   private Estimate estimateScan(IndexScan scan, List<BoundExpression> applied) {

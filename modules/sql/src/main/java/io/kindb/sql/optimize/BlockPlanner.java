@@ -4,6 +4,7 @@ import io.kindb.sql.execution.SemiJoinSwitch;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.logical.ConditionSimplifier;
 import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.logical.LogicalPlan.JoinBlock;
 import io.kindb.sql.logical.OuterJoinReducer;
@@ -22,7 +23,7 @@ record BlockPlanner(OptimizerContext context, Optimizer optimizer, SemiJoinRewri
   private static final double MAX_SET_SIZE = 100_000;
 
   PartialPlan planBlock(JoinBlock written) {
-    JoinBlock original = reduceOuterJoins(written);
+    JoinBlock original = reduceOuterJoins(simplifyConditions(written));
     PartialPlan originalPlan = planJoins(original);
     SlotTable slots = context.getSlots();
     if (slots.listSubplans().isEmpty()
@@ -83,6 +84,17 @@ record BlockPlanner(OptimizerContext context, Optimizer optimizer, SemiJoinRewri
         .filter(query -> query.kind() == Subquery.Kind.SET)
         .distinct()
         .toList();
+  }
+
+  private JoinBlock simplifyConditions(JoinBlock block) {
+    var simplifier = new ConditionSimplifier(context.getSlots(), context.getGuards());
+    return context.isEnabled(OptimizerOptions.Rewrite.SIMPLIFIED_CONDITIONS)
+        ? new JoinBlock(
+            simplifier.simplifyJoinConditions(block.tree()),
+            simplifier.simplifyConjuncts(block.conjuncts()),
+            block.readColumns(),
+            block.order())
+        : block;
   }
 
   private JoinBlock reduceOuterJoins(JoinBlock block) {

@@ -59,8 +59,11 @@ record JoinMethodChooser(
   record Method(
       Join.Input input, List<BoundExpression> conditions, Presort runOrder, Estimate estimate) {}
 
-  /** {@code implied} conditions hold for all needed rows, and need not be tested. */
-  Method chooseMethod(List<BoundExpression> implied, DesiredOrder runOrder) {
+  /**
+   * {@code implied} conditions hold for all needed rows, and need not be tested. With {@code
+   * endsEarly}, a LIMIT probably needs only the first left rows.
+   */
+  Method chooseMethod(List<BoundExpression> implied, DesiredOrder runOrder, boolean endsEarly) {
     context.countJoinStep(
         Conjuncts.concat(Conjuncts.concat(conditions, implied), left.pendingConjuncts()));
     if (right instanceof JoinTree.Derived derived && !derived.arguments().isEmpty()) {
@@ -93,9 +96,16 @@ record JoinMethodChooser(
     Method hash = planHash(keys, allRows);
     Method other =
         right instanceof JoinTree.Stored ? lookup : planParameterized(keys, filters, allRows);
-    return other != null && other.estimate.getTotalCost() < hash.estimate.getTotalCost()
+    // A hash table is built whole, however few rows probe it.
+    double probedFraction =
+        endsEarly ? Math.min(1, NodeEstimator.LIMIT_ROW_COUNT / left.estimate().rowCount()) : 1;
+    return other != null && computeJoinCost(other) * probedFraction < computeJoinCost(hash)
         ? other
         : hash;
+  }
+
+  private double computeJoinCost(Method method) {
+    return method.estimate.getTotalCost() - left.estimate().getTotalCost();
   }
 
   private Method planLateral(JoinTree.Derived derived) {

@@ -94,7 +94,12 @@ final class JoinPlanner {
                 ImpliedConditions.deriveConditions(context.getSlots(), allConjuncts))
             : optionalConjuncts;
     List<BoundExpression> outerConjuncts =
-        allConjuncts.stream().filter(context.getSlots()::readsOnlyOuterColumns).toList();
+        allConjuncts.stream()
+            .filter(
+                conjunct ->
+                    conjunct.equals(BoundConstant.FALSE)
+                        || context.getSlots().readsOnlyOuterColumns(conjunct))
+            .toList();
     PartialPlan best = chooseJoinOrder(units, allConjuncts, implied, order);
     Operator operator = Filter.of(best.operator(), best.pendingConjuncts());
     return best.withOperator(
@@ -321,10 +326,15 @@ final class JoinPlanner {
             : unit.outerConditions;
     boolean keepsOrder = !inner || left.presort().scope() == RunLimit.Scope.INPUT;
     boolean limitsRuns =
-        !keepsOrder && order.limited() && context.isEnabled(OptimizerOptions.Rewrite.RUN_LIMITS);
+        !keepsOrder
+            && order.allowsRunLimits()
+            && context.isEnabled(OptimizerOptions.Rewrite.RUN_LIMITS);
     JoinMethodChooser.Method method =
         new JoinMethodChooser(context, this, left, unit.tree, conditions)
-            .chooseMethod(inner ? implied : List.of(), limitsRuns ? order : DesiredOrder.NONE);
+            .chooseMethod(
+                inner ? implied : List.of(),
+                limitsRuns ? order : DesiredOrder.NONE,
+                order.limited() && (order.keys().isEmpty() || left.presort().isComplete()));
     Estimate estimate = method.estimate();
     PartialPlan joined =
         applyFilters(

@@ -30,11 +30,14 @@ import java.util.List;
 
 /** Estimates the nodes of a logical plan from the plans of the blocks below them. */
 final class NodeEstimator {
-  /** The assumed size of a catalog table, of a function's set and of a recursion. */
+  /** The assumed size of a cluster's view, of a function's set and of a recursion. */
   private static final double COMPUTED_ROW_COUNT = 50;
 
+  private static final double CATALOG_ROW_COUNT = 2000;
+  private static final double ROWS_PER_CATALOG_KEY = 2;
+
   /** The assumed value of a LIMIT that is no constant. */
-  private static final double LIMIT_ROW_COUNT = 100;
+  static final double LIMIT_ROW_COUNT = 100;
 
   private static final double ROWS_PER_GROUP = 10;
 
@@ -60,8 +63,10 @@ final class NodeEstimator {
     return switch (plan) {
       case JoinBlock block -> optimizer.planBlock(block).estimate();
       case ValuesNode node -> estimateComputedRows(node.rows().size());
-      case VirtualScanNode _, WorkingTableNode _, CopyFromNode _ ->
-          estimateComputedRows(COMPUTED_ROW_COUNT);
+      case VirtualScanNode scan -> estimateCatalogScan(scan, BoundConstant.TRUE);
+      case FilterNode(VirtualScanNode scan, BoundExpression predicate) ->
+          context.estimateFilters(estimateCatalogScan(scan, predicate), List.of(predicate));
+      case WorkingTableNode _, CopyFromNode _ -> estimateComputedRows(COMPUTED_ROW_COUNT);
       case MaterializeNode node -> estimateComputedRows(estimateNode(node.definition()).rowCount());
       case FilterNode node ->
           context.estimateFilters(estimateNode(node.input()), List.of(node.predicate()));
@@ -83,6 +88,17 @@ final class NodeEstimator {
       case UpdateNode node -> processRows(node.source(), 1);
       case DeleteNode node -> processRows(node.source(), 1);
     };
+  }
+
+  Estimate estimateCatalogScan(VirtualScanNode scan, BoundExpression predicate) {
+    if (!scan.table().isDerivedFromCatalog()) {
+      return estimateComputedRows(COMPUTED_ROW_COUNT);
+    }
+    double rowCount =
+        optimizer.listCatalogKeys(scan, predicate).isEmpty()
+            ? CATALOG_ROW_COUNT
+            : ROWS_PER_CATALOG_KEY;
+    return new Estimate(rowCount, rowCount, 0);
   }
 
   /** An input that streams is read only up to the last row that is returned. */

@@ -4,6 +4,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.Table;
 import io.kindb.sql.execution.Aggregate;
 import io.kindb.sql.execution.Append;
+import io.kindb.sql.execution.CatalogKeys;
 import io.kindb.sql.execution.Delete;
 import io.kindb.sql.execution.DeleteByKey;
 import io.kindb.sql.execution.Distinct;
@@ -20,6 +21,8 @@ import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.ProjectSet;
 import io.kindb.sql.execution.RecursiveUnion;
 import io.kindb.sql.execution.RowLocker;
+import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.RunLimit;
 import io.kindb.sql.execution.Sort;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.execution.Update;
@@ -31,6 +34,7 @@ import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.DerivedTableRewriter;
+import io.kindb.sql.logical.Guards;
 import io.kindb.sql.logical.IndexBindings;
 import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.logical.LogicalPlan;
@@ -85,10 +89,12 @@ public final class Optimizer {
       IndexBindings indexes,
       SlotTable slots,
       Supplier<Schema> schemaSupplier,
-      OptimizerOptions options) {
-    context = new OptimizerContext(indexes, slots, schemaSupplier, options, this::estimateNode);
+      OptimizerOptions options,
+      Guards guards) {
+    context =
+        new OptimizerContext(indexes, slots, schemaSupplier, options, guards, this::estimateNode);
     estimator = new NodeEstimator(context, this);
-    blockPlanner = new BlockPlanner(context, this, new SemiJoinRewriter(slots));
+    blockPlanner = new BlockPlanner(context, this, new SemiJoinRewriter(slots, guards));
   }
 
   /**
@@ -104,6 +110,11 @@ public final class Optimizer {
   /** Returns whether {@code query} is one of several forms of a semi-join, and so may be unused. */
   public boolean hasOtherForm(Subquery query) {
     return blockPlanner.semiJoins().hasOtherForm(query);
+  }
+
+  /** Returns the guards of a generic plan, and none for another. */
+  public List<BoundExpression> listOpenGuards() {
+    return context.getGuards().listOpenGuards();
   }
 
   private Estimate estimateNode(LogicalPlan plan) {
@@ -130,14 +141,16 @@ public final class Optimizer {
     return switch (plan) {
       case JoinBlock block -> planBlock(block).operator();
       case ValuesNode node -> new Values(node.rows());
-      case VirtualScanNode node -> new VirtualScan(node.table(), BoundConstant.TRUE);
+      case VirtualScanNode node -> new VirtualScan(node.table(), BoundConstant.TRUE, List.of());
       case WorkingTableNode node -> new RecursiveUnion.WorkingTable(node.name());
       case MaterializeNode node ->
           sharedOperators.computeIfAbsent(
               node, _ -> new Materialize(node.name(), createOperator(node.definition())));
       case FilterNode(VirtualScanNode scan, BoundExpression predicate) ->
           new Filter(
-              context.recordEstimate(new VirtualScan(scan.table(), predicate), estimateNode(scan)),
+              context.recordEstimate(
+                  new VirtualScan(scan.table(), predicate, listCatalogKeys(scan, predicate)),
+                  estimator.estimateCatalogScan(scan, predicate)),
               predicate);
       case FilterNode node -> new Filter(createOperator(node.input()), node.predicate());
       case ProjectNode node -> new Project(createOperator(node.input()), node.expressions());
@@ -156,7 +169,8 @@ public final class Optimizer {
               node.calls(),
               node.resultIndexes(),
               node.retained(),
-              node.deterministic());
+              node.deterministic(),
+              hasBlockOrder(node) ? new RowOrder(node.inputOrder()) : null);
       case WindowNode node ->
           new Window(
               createOperator(node.input()),
@@ -175,7 +189,7 @@ public final class Optimizer {
               node.ordinalityIndex(),
               node.columnCount(),
               node.discardedValues());
-      case AppendNode node -> new Append(node.inputs().stream().map(this::createOperator).toList());
+      case AppendNode node -> new Append(node.inputs().stream().map(this::planBranch).toList());
       case SetOperationNode node ->
           new HashSetOperation(
               node.intersect(),
@@ -202,6 +216,18 @@ public final class Optimizer {
     };
   }
 
+  List<CatalogKeys> listCatalogKeys(VirtualScanNode scan, BoundExpression predicate) {
+    SlotTable slots = context.getSlots();
+    return CatalogKeys.listConditions(
+        scan.table(),
+        predicate,
+        value ->
+            context.isEnabled(OptimizerOptions.Rewrite.CATALOG_LOOKUPS)
+                && slots.readsOnly(value, new BitSet())
+                && !slots.isVolatile(value)
+                && !slots.hasEffects(value));
+  }
+
   PartialPlan planBlock(JoinBlock block) {
     return plansByBlock.computeIfAbsent(block, blockPlanner::planBlock);
   }
@@ -220,15 +246,17 @@ public final class Optimizer {
             });
   }
 
-  /** Returns whether the first rows of {@code plan} are returned before its last are read. */
+  /** Returns whether each row that {@code plan} reads is returned before it reads the next. */
   boolean streamsRows(LogicalPlan plan) {
     return switch (plan) {
       case ProjectNode node -> streamsRows(node.input());
-      case FilterNode node -> streamsRows(node.input());
       case LockRowsNode node -> streamsRows(node.input());
-      case DistinctNode node -> streamsRows(node.input());
-      case SortNode node -> node.isBlockOrder() && hasBlockOrder(node.input());
-      case JoinBlock block -> block.tree() instanceof JoinTree.Stored || hasBlockOrder(block);
+      case SortNode node ->
+          node.isBlockOrder() && hasBlockOrder(node.input()) && streamsRows(node.input());
+      // A filter may reject nearly all rows.
+      case JoinBlock block ->
+          block.tree() instanceof JoinTree.Stored
+              && !(planBlock(block).operator() instanceof Filter);
       default -> false;
     };
   }
@@ -237,9 +265,19 @@ public final class Optimizer {
     return switch (plan) {
       case ProjectNode node -> hasBlockOrder(node.input());
       case FilterNode node -> hasBlockOrder(node.input());
-      case JoinBlock block -> planBlock(block).presort().isComplete();
+      case AggregateNode node -> !node.inputOrder().isEmpty() && hasBlockOrder(node.input());
+      case JoinBlock block ->
+          !block.order().keys().isEmpty() && planBlock(block).presort().isComplete();
       default -> false;
     };
+  }
+
+  /** A sort above a UNION ALL needs only the first rows of a branch that has its order. */
+  private Operator planBranch(LogicalPlan plan) {
+    Operator rows = createOperator(plan);
+    return hasBlockOrder(plan) && context.isEnabled(OptimizerOptions.Rewrite.RUN_LIMITS)
+        ? new RunLimit(rows, RunLimit.Scope.INPUT, null)
+        : rows;
   }
 
   private Operator planAggregateInput(AggregateNode node) {

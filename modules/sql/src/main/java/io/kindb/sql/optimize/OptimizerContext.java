@@ -6,6 +6,7 @@ import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.Conjuncts;
+import io.kindb.sql.logical.Guards;
 import io.kindb.sql.logical.IndexBindings;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.SlotTable;
@@ -33,6 +34,7 @@ final class OptimizerContext {
   private final Supplier<Schema> schemaSupplier;
 
   private final OptimizerOptions options;
+  private final Guards guards;
   private final Function<LogicalPlan, Estimate> estimator;
 
   OptimizerContext(
@@ -40,8 +42,10 @@ final class OptimizerContext {
       SlotTable slots,
       Supplier<Schema> schemaSupplier,
       OptimizerOptions options,
+      Guards guards,
       Function<LogicalPlan, Estimate> estimator) {
     this.options = options;
+    this.guards = guards;
     this.estimator = estimator;
     this.indexes = indexes;
     this.slots = slots;
@@ -50,6 +54,10 @@ final class OptimizerContext {
 
   IndexBindings getIndexes() {
     return indexes;
+  }
+
+  Guards getGuards() {
+    return guards;
   }
 
   SlotTable getSlots() {

@@ -13,6 +13,9 @@ public record OptimizerOptions(
     Set<Rewrite> rewrites, Function<TableSchema, @Nullable TableStatistics> statistics) {
   /** A transformation that changes no result. Only tests turn one off. */
   public enum Rewrite {
+    SIMPLIFIED_CONDITIONS,
+    SORTED_GROUPS,
+    CATALOG_LOOKUPS,
     SEMI_JOINS,
     OUTER_JOIN_REDUCTION,
     IMPLIED_CONDITIONS,

@@ -92,7 +92,7 @@ record OrderMatcher(
               .columns()
               .get(first.columnIndex() - table.range().start()));
     }
-    return desiredOrder.limited() && context.isEnabled(OptimizerOptions.Rewrite.RUN_LIMITS)
+    return desiredOrder.allowsRunLimits() && context.isEnabled(OptimizerOptions.Rewrite.RUN_LIMITS)
         ? new Match(direction, presort, null)
         : Match.NONE;
   }

@@ -173,7 +173,7 @@ final class Restrictions {
           when context.getSlots().getSlot(slot) instanceof SetMembership membership ->
           addEquality(conjunct, membership.value(), new KeyValues.InArray(membership.elements()));
       case BoundCall call when context.isEnabled(OptimizerOptions.Rewrite.PREFIX_RANGES) ->
-          PrefixRange.deriveBounds(call)
+          PrefixRange.deriveBounds(call, context.getGuards())
               .forEach(
                   bound ->
                       addComparison(

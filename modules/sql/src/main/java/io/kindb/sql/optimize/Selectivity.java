@@ -116,8 +116,16 @@ final class Selectivity {
     return Math.max(MIN_FILTER_FRACTION, fraction);
   }
 
+  /** Returns the fraction of rows with one value of {@code column}, which leads a key. */
+  double estimateValueFraction(Column column) {
+    return estimateFraction(column, /* isNull= */ false, /* leadsKey= */ true);
+  }
+
   private double estimateFraction(Column column, KeyValues values, boolean leadsKey) {
-    boolean isNull = values instanceof KeyValues.Null;
+    return estimateFraction(column, values instanceof KeyValues.Null, leadsKey);
+  }
+
+  private double estimateFraction(Column column, boolean isNull, boolean leadsKey) {
     TableStatistics.Distribution distribution =
         statistics == null ? null : statistics.distributions().get(column.id());
     if (distribution != null) {

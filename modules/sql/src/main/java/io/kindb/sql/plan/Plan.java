@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables the stored tables that are no system relations
  * @param routines null if the statement calls no stored function and fires no trigger
  * @param statistics null if other statistics would give the same plan
+ * @param variants null unless this is the generic plan of a statement with guards
  */
 public record Plan(
     Command command,
@@ -63,7 +64,18 @@ public record Plan(
     int lockingClauseCount,
     UnlockedReads unlockedReads,
     @Nullable StatisticsView statistics,
-    @Nullable RoutineUse routines) {
+    @Nullable RoutineUse routines,
+    @Nullable PlanVariants variants) {
+  /** Returns how many plans this one can retain, with itself. */
+  public int getMaxVariantCount() {
+    return variants == null ? 1 : 1 + PlanVariants.MAX_VARIANT_COUNT;
+  }
+
+  /** Returns the plan that runs the statement with {@code parameters}. */
+  public Plan selectVariant(@Nullable Object[] parameters) {
+    return variants == null ? this : variants.getPlan(parameters);
+  }
+
   /**
    * Returns whether rows are locked, and only by subqueries that can wait for a client's demand.
    */

@@ -20,6 +20,7 @@ import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.Command;
+import io.kindb.sql.logical.Guards;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.SlotTable;
 import io.kindb.sql.optimize.Optimizer;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds one statement, and then optimizes it. */
 final class PlanBuilder {
   private final BindContext context;
-  private final Optimizer optimizer;
+  private final OptimizerOptions options;
   private final @Nullable ExplainOptions explainOptions;
   private final BoundStatement bound;
 
@@ -54,15 +55,11 @@ final class PlanBuilder {
     this.collector = collector;
     statistics = new StatisticsView(collector);
     this.context = context;
-    optimizer =
-        new Optimizer(
-            context.getIndexes(),
-            context.getSlots(),
-            context::getSchema,
-            options != null
-                ? options
-                : new OptimizerOptions(
-                    EnumSet.allOf(OptimizerOptions.Rewrite.class), statistics::findStatistics));
+    this.options =
+        options != null
+            ? options
+            : new OptimizerOptions(
+                EnumSet.allOf(OptimizerOptions.Rewrite.class), statistics::findStatistics);
     explainOptions =
         statement instanceof Statement.Explain explain
             ? ExplainOptions.parseOptions(explain.options())
@@ -73,10 +70,27 @@ final class PlanBuilder {
                 statement instanceof Statement.Explain explain ? explain.statement() : statement);
   }
 
+  /** Returns the generic plan. */
   Plan buildPlan() {
+    Plan plan = optimizePlan(new Guards(List.of(), List.of()));
+    if (plan.variants() != null) {
+      context.releaseCaller();
+    }
+    return plan;
+  }
+
+  private Plan optimizePlan(Guards guards) {
+    var optimizer =
+        new Optimizer(
+            context.getIndexes(), context.getSlots(), context::getSchema, options, guards);
     if (bound.command() == Command.ANALYZE || bound.command() == Command.VACUUM) {
       return createPlan(
-          bound.command(), new Analyze(collector, context.listTables()), List.of(), null, null);
+          optimizer,
+          bound.command(),
+          new Analyze(collector, context.listTables()),
+          List.of(),
+          null,
+          null);
     }
     var subplans = new ArrayList<Operator>(0);
     // Inner subqueries come first, so that planning an outer one does not deepen the stack.
@@ -86,12 +100,14 @@ final class PlanBuilder {
             optimizer.createOperator(bound.root()), context.getWithItems(), optimizer);
     optimizer.addSubplanOperators(subplans);
     return explainOptions == null
-        ? createPlan(bound.command(), root, subplans, bound.columns(), bound.copyFormat())
-        : planExplain(explainOptions, root, subplans);
+        ? createPlan(
+            optimizer, bound.command(), root, subplans, bound.columns(), bound.copyFormat())
+        : planExplain(optimizer, explainOptions, root, subplans);
   }
 
-  private Plan planExplain(ExplainOptions options, Operator root, List<Operator> subplans) {
-    PlanDescription description = describePlan(root, subplans);
+  private Plan planExplain(
+      Optimizer optimizer, ExplainOptions options, Operator root, List<Operator> subplans) {
+    PlanDescription description = describePlan(optimizer, root, subplans);
     boolean isWrite = bound.command().isWrite();
     SqlType type = options.isJson() ? SqlType.JSON : SqlType.TEXT;
     var columns = List.of(OutputColumn.of("QUERY PLAN", new BoundColumn(0, type, -1)));
@@ -102,6 +118,7 @@ final class PlanBuilder {
             operator -> options.showsCosts() ? optimizer.findEstimate(operator) : null);
     if (options.analyzes()) {
       return createPlan(
+          optimizer,
           isWrite ? Command.EXPLAIN_WRITE : Command.EXPLAIN,
           new ExplainAnalyze(root, formatter, options.showsTimes(), options.showsSummary()),
           subplans,
@@ -113,6 +130,7 @@ final class PlanBuilder {
             .map(line -> List.<BoundExpression>of(new BoundConstant(line, type)))
             .toList();
     return createPlan(
+        optimizer,
         isWrite ? Command.EXPLAIN_WRITE_PLAN : Command.EXPLAIN,
         new Values(rows),
         subplans,
@@ -120,7 +138,8 @@ final class PlanBuilder {
         null);
   }
 
-  private PlanDescription describePlan(Operator root, List<Operator> subplans) {
+  private PlanDescription describePlan(
+      Optimizer optimizer, Operator root, List<Operator> subplans) {
     PlanDescription description = root.describeMeasured();
     for (WithItem item : context.getWithItems()) {
       LogicalPlan definition = item.findDefinition();
@@ -133,7 +152,7 @@ final class PlanBuilder {
                     List.of(optimizer.createOperator(definition).describe())));
       }
     }
-    for (Subquery subquery : listUsedSubqueries(description, subplans)) {
+    for (Subquery subquery : listUsedSubqueries(optimizer, description, subplans)) {
       description =
           description.addChild(
               new PlanDescription(
@@ -145,7 +164,8 @@ final class PlanBuilder {
   }
 
   /** Omits each form of a semi-join that no condition of a described operator uses. */
-  private Collection<Subquery> listUsedSubqueries(PlanDescription root, List<Operator> subplans) {
+  private Collection<Subquery> listUsedSubqueries(
+      Optimizer optimizer, PlanDescription root, List<Operator> subplans) {
     SlotTable slots = context.getSlots();
     var pending =
         new ArrayDeque<>(root.collectConditions().flatMap(slots::findSubqueries).toList());
@@ -170,12 +190,15 @@ final class PlanBuilder {
   }
 
   private Plan createPlan(
+      Optimizer optimizer,
       Command command,
       Operator root,
       List<Operator> subplans,
       @Nullable List<OutputColumn> columns,
       @Nullable CopyFormat copyFormat) {
-    boolean needsStatistics = explainOptions != null || optimizer.hasComparedPlans();
+    List<BoundExpression> guards = context.usesTables() ? optimizer.listOpenGuards() : List.of();
+    boolean needsStatistics =
+        explainOptions != null || optimizer.hasComparedPlans() || !guards.isEmpty();
     if (needsStatistics) {
       statistics.validateStatistics();
     }
@@ -199,6 +222,7 @@ final class PlanBuilder {
         needsStatistics ? statistics : null,
         command == Command.EXPLAIN_WRITE_PLAN
             ? null
-            : context.getRoutines().findUse(bound.command().isWrite()));
+            : context.getRoutines().findUse(bound.command().isWrite()),
+        guards.isEmpty() ? null : new PlanVariants(guards, this::optimizePlan));
   }
 }

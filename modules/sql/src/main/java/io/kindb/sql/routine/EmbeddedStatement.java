@@ -17,6 +17,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,20 +68,26 @@ public final class EmbeddedStatement {
       @Nullable Object[] parameters =
           variant.scope.equals(scope) ? readParameters(variant, variables) : null;
       if (parameters != null && variant.plan.isValid(schemaSupplier)) {
-        return new BoundPlan(variant.plan, parameters);
+        return new BoundPlan(variant.plan.selectVariant(parameters), parameters);
       }
     }
 
     var lookups = new ArrayList<Lookup>();
+    var source = new AtomicReference<@Nullable VariableScope>(variables);
     var variant =
         new Variant(
             scope,
             planner.planStatement(
-                statement, recordLookups(variables, lookups), scope, schemaSupplier),
+                statement,
+                recordLookups(() -> requireNonNull(source.get()), lookups),
+                scope,
+                schemaSupplier),
             lookups);
-    plans.addVariant(this, variant, planBytes);
-
-    return new BoundPlan(variant.plan, requireNonNull(readParameters(variant, variables)));
+    // A plan with guards retains its binder, which must not retain the values of this call.
+    source.set(null);
+    plans.addVariant(this, variant, planBytes * variant.plan.getMaxVariantCount());
+    @Nullable Object[] parameters = requireNonNull(readParameters(variant, variables));
+    return new BoundPlan(variant.plan.selectVariant(parameters), parameters);
   }
 
   /**
@@ -90,14 +97,15 @@ public final class EmbeddedStatement {
   public static boolean readsVariable(
       Query query, Planner planner, NameScope scope, Schema schema, VariableScope variables) {
     var lookups = new ArrayList<Lookup>();
-    planner.planStatement(query, recordLookups(variables, lookups), scope, () -> schema);
+    planner.planStatement(query, recordLookups(() -> variables, lookups), scope, () -> schema);
     return lookups.stream().anyMatch(lookup -> lookup.type != null);
   }
 
-  private static Variables recordLookups(VariableScope variables, List<Lookup> lookups) {
+  private static Variables recordLookups(Supplier<VariableScope> source, List<Lookup> lookups) {
     return new Variables() {
       @Override
       public @Nullable BoundExpression findVariable(@Nullable String label, String name) {
+        VariableScope variables = source.get();
         Variable variable = variables.findVariable(label, name);
         SqlType type = variable == null ? null : variable.getType();
         int index = 0;
@@ -114,7 +122,7 @@ public final class EmbeddedStatement {
 
       @Override
       public Procedure.Conflict getConflict() {
-        return variables.getConflict();
+        return source.get().getConflict();
       }
     };
   }

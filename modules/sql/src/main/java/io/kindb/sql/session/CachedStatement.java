@@ -121,16 +121,16 @@ final class CachedStatement {
    * treeBytes}.
    */
   long estimatePlanBytes(long treeBytes) {
-    long byteCount = defaultPlan == null ? 0 : treeBytes + estimateOverheadBytes(defaultPlan);
+    long byteCount = defaultPlan == null ? 0 : estimateBytes(defaultPlan, treeBytes);
     for (CachedPlan cached : otherPlans.values()) {
-      byteCount += treeBytes + estimateOverheadBytes(cached);
+      byteCount += estimateBytes(cached, treeBytes);
     }
     return byteCount;
   }
 
-  private static long estimateOverheadBytes(CachedPlan cached) {
+  private static long estimateBytes(CachedPlan cached, long treeBytes) {
     List<ResultColumn> columns = cached.columns();
-    return PLAN_OVERHEAD_BYTES
+    return (PLAN_OVERHEAD_BYTES + treeBytes) * cached.plan().getMaxVariantCount()
         + cached.constantBytes()
         + (columns == null ? 0 : (long) PLAN_BYTES_PER_COLUMN * columns.size());
   }

@@ -204,7 +204,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   /** Runs one attempt, for a caller that keeps the {@link SessionCheckpoint}. */
   Promise<Unit> runPlan(RowAccess rows, @Nullable ColumnBackfill backfill) {
     ResolvedPlan resolved = getResolver().resolvePlan(state.getNameScope(), rows::getSchema);
-    Plan plan = resolved.cached.plan();
+    Plan plan = resolved.cached.plan().selectVariant(resolved.parameters);
     Promise<Unit> begun = beginPlan(state, plan, rows);
     cachedPlan = resolved.cached;
     hasSideEffects = plan.hasSideEffects();
