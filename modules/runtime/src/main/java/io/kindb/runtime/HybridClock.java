@@ -1,5 +1,7 @@
 package io.kindb.runtime;
 
+import java.util.function.LongUnaryOperator;
+
 /**
  * The node's hybrid logical clock. Thread-safe. Every message carries the sender's clock and raises
  * the receiver's before it is handled. The clock never exceeds a bound that is durable on disk, and
@@ -26,4 +28,10 @@ public interface HybridClock {
 
   /** Returns the durable bound from which this process has resumed, or 0 on a new disk. */
   long getRestartTimestamp();
+
+  /**
+   * Makes the clock follow what {@code correction} returns for the wall clock, both in Unix
+   * microseconds. It must be thread-safe, and be set before the first timestamp.
+   */
+  void setWallClockCorrection(LongUnaryOperator correction);
 }

@@ -74,6 +74,7 @@ public final class ControlNode {
   private final Membership membership;
   private final ClusterInitializer initializer;
   private final ImageWatcher watcher;
+  private final @Nullable ClusterTime gatewayTime;
   private final List<Consumer<MetadataLeadership>> leadershipListeners = new ArrayList<>();
   private final List<ReplicaAgent> agents = new ArrayList<>();
   private final Promise<Gateway> controlGateway = new Promise<>();
@@ -98,6 +99,8 @@ public final class ControlNode {
         options.isGateway()
             ? ImageStore.createInMemory(runtime, schemas)
             : new ImageStore(runtime, schemas);
+    gatewayTime =
+        options.isGateway() ? new ClusterTime(controlLoop, runtime.getClock(), store) : null;
     fetcher = new ImageFetcher(runtime, store);
     clients =
         runtime.getEventLoops().stream().map(loop -> new MetadataClient(loop, fetcher)).toList();
@@ -284,6 +287,7 @@ public final class ControlNode {
             new ScanWorker(gateway, fetcher, evaluator, backfillBytes / gateways.size()).start();
           });
     }
+    ClusterTime.serveReadings(runtime);
     controlGateway.complete(gateways.getFirst());
     return startWatching();
   }
@@ -293,6 +297,7 @@ public final class ControlNode {
     var heartbeat = new GatewayHeartbeat(controlLoop, store, watcher, membership.getDescriptor());
     gatewayHeartbeat = heartbeat;
     heartbeat.start();
+    requireNonNull(gatewayTime).readNodeClock();
     return startWatching();
   }
 

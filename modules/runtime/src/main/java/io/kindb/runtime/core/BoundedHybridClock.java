@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * A hybrid clock whose upper bound is kept on disk.
@@ -40,7 +41,8 @@ public final class BoundedHybridClock implements HybridClock {
   private static final long COUNTING_RANGE = 100_000L << LOGICAL_BITS;
 
   private final Disk disk;
-  private final LongSupplier wallClockMicros;
+  private final LongSupplier uncorrectedMicros;
+  private volatile LongSupplier wallClockMicros;
   private final Executor blockingExecutor;
   private final long initialBound;
   private final AtomicLong lastTimestamp;
@@ -53,6 +55,7 @@ public final class BoundedHybridClock implements HybridClock {
   /** Blocks on the disk. */
   public BoundedHybridClock(Disk disk, LongSupplier wallClockMicros, Executor blockingExecutor) {
     this.disk = disk;
+    uncorrectedMicros = wallClockMicros;
     this.wallClockMicros = wallClockMicros;
     this.blockingExecutor = blockingExecutor;
     this.initialBound = readBound(disk);
@@ -90,6 +93,11 @@ public final class BoundedHybridClock implements HybridClock {
     }
     observeTimestamp(timestamp);
     return true;
+  }
+
+  @Override
+  public void setWallClockCorrection(LongUnaryOperator correction) {
+    wallClockMicros = () -> correction.applyAsLong(uncorrectedMicros.getAsLong());
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +193,9 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
     @Override
     public void observeTimestamp(long timestamp) {}
+
+    @Override
+    public void setWallClockCorrection(LongUnaryOperator correction) {}
 
     @Override
     public long getRestartTimestamp() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.ProcessIds;
 import io.kindb.runtime.Promise;
@@ -17,6 +18,7 @@ import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,6 +182,25 @@ class GatewayTest {
     old.waitUntilReady();
     assertThat(applicant.connect().query("SELECT count(*) FROM kindb.nodes"))
         .containsExactly(List.of(4L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-10, 10})
+  void wrongDateOfAGatewayMovesNoHybridClock(long dayCount) {
+    long jumpMillis = TimeUnit.DAYS.toMillis(dayCount);
+    gateway.getMachine().jumpClock(jumpMillis);
+    gateway.connect().query("INSERT INTO t VALUES (2)");
+    gateway.kill();
+    gateway.start();
+    cluster.waitUntilReady();
+    gateway.connect().query("INSERT INTO t VALUES (3)");
+    simulation.runFor(5_300);
+
+    long nowMicros = cluster.getMachine(0).getProcess().getWallClockMicros();
+    for (SimulatedNode machine : List.of(cluster.getMachine(0), gateway.getMachine())) {
+      assertThat(machine.getProcess().getClock().nextTimestamp() >> HybridClock.LOGICAL_BITS)
+          .isBetween(nowMicros - 10_000, nowMicros + 10_000);
+    }
   }
 
   @Test
