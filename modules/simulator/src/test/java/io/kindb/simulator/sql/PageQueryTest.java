@@ -46,9 +46,17 @@ class PageQueryTest {
             "board_id = 0 AND ($1::int IS NULL OR position < $1)",
             "title LIKE 't' || $1::text || '%'",
             "1 = 0 OR id = $1",
+            "id = $1 OR id IS NULL",
+            "board_id = 0 AND (position < 17 OR (position = $1 AND id < 20))",
             "$1 = 0")) {
       assertReadsFewRows("SELECT * FROM cards WHERE " + condition, "17");
     }
+  }
+
+  @Test
+  void indexWithADominantValueLosesToAnEvenOne() {
+    assertReadsFewRows(
+        "SELECT * FROM cards WHERE board_id = $1 AND title IN ('t2', 't4', 't6')", "0");
   }
 
   @Test

@@ -82,7 +82,9 @@ class RandomQueryTest {
                     Column::id,
                     _ ->
                         new TableStatistics.Distribution(
-                            random.nextDouble(), Math.pow(10, -random.nextDouble(6))))));
+                            random.nextDouble(),
+                            Math.pow(10, -random.nextDouble(6)),
+                            random.nextDouble()))));
   }
 
   private static void assertMatchesCluster(

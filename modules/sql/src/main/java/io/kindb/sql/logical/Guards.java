@@ -2,12 +2,14 @@ package io.kindb.sql.logical;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundExtension;
 import io.kindb.sql.expression.BoundParameter;
 import io.kindb.sql.expression.BoundSimpleCase;
 import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.sql.expression.ImmutableExpressions;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +68,14 @@ public final class Guards {
       outcomesByGuard.putIfAbsent(condition, Outcome.UNKNOWN);
     }
     return outcomesByGuard.getOrDefault(condition, Outcome.UNKNOWN);
+  }
+
+  /** Returns whether the plan may assume that two values are equal, or the same NULL. */
+  public boolean areEqual(BoundExpression left, BoundExpression right) {
+    return left.equals(right)
+        || (left.type() == right.type()
+            && getOutcome(new BoundComparison(ComparisonOperator.EQUAL, left, right))
+                == Outcome.TRUE);
   }
 
   /** Returns those that the generic plan has asked about, and none for another plan. */

@@ -243,7 +243,8 @@ final class AccessPathChooser {
                 .matchOrder(columns, prefix, !isLookup);
     var scan =
         new IndexScan(node.source(), index, prefix, lowerBound, upperBound, order.direction());
-    return new Choice(scan, applied, order, estimateScan(scan, applied));
+    return new Choice(
+        scan, applied, order, estimateScan(scan, applied, order.presort(), desiredOrder));
   }
 
   /** If a page of groups has most of the table, an unordered scan reads it far faster. */
@@ -256,14 +257,15 @@ final class AccessPathChooser {
                 < 1);
   }
 
-  private Estimate estimateScan(IndexScan scan, List<BoundExpression> applied) {
+  private Estimate estimateScan(
+      IndexScan scan, List<BoundExpression> applied, Presort presort, DesiredOrder order) {
+    int boundCount = applied.size() - scan.prefix().values().size();
     boolean isUnique = scan.hasUniquePrefix();
     double rangeCount = selectivity.estimateRangeCount(scan.prefix());
     double rangeRowCount =
         isUnique
             ? 1
-            : selectivity.estimateRangeRows(
-                    scan.prefix(), applied.size() - scan.prefix().values().size())
+            : selectivity.estimateRangeRows(scan.prefix(), boundCount)
                 * (isPartial(scan.index()) ? PREDICATE_FRACTION : 1);
     double rowCount =
         scan.prefix().hasMultipleValues()
@@ -277,7 +279,14 @@ final class AccessPathChooser {
                         ? Estimate.PARTITION_COST * context.getSchema().getPartitionCount()
                         : 0))
             + rowCount * getRowCost(scan);
-    return new Estimate(1, cost, isUnique ? 0 : Estimate.SKEW_COST).withRowCount(rowCount);
+    double skewCost =
+        Estimate.SKEW_COST
+            + Estimate.SKEW_PROBABILITY
+                * presort.computeCost(
+                    new Estimate(
+                        1, selectivity.estimateLargestRangeRows(scan.prefix(), boundCount), 0),
+                    order);
+    return new Estimate(1, cost, isUnique ? 0 : skewCost).withRowCount(rowCount);
   }
 
   private static double getRowCost(IndexScan scan) {

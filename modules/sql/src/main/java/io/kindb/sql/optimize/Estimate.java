@@ -25,6 +25,9 @@ public record Estimate(double rowCount, double cost, double fixedCost) {
   /** The fixed cost of the risk that a range has far more rows than the mean one. */
   static final double SKEW_COST = 100;
 
+  /** The assumed chance that a statement reads the range of the most common value. */
+  static final double SKEW_PROBABILITY = 0.1;
+
   /** A row that is processed in memory. */
   static final double ROW_COST = 0.1;
 

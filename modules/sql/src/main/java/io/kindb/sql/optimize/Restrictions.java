@@ -168,7 +168,7 @@ final class Restrictions {
           addEquality(conjunct, left, new KeyValues.InArray(array));
       case BoundOr(List<BoundExpression> branches) -> addDisjunction(branches);
       case BoundNullTest(var operand, boolean negated) when !negated ->
-          addEquality(conjunct, operand, new KeyValues.Null());
+          addEquality(conjunct, operand, getNullValues(operand));
       case BoundSlot slot
           when context.getSlots().getSlot(slot) instanceof SetMembership membership ->
           addEquality(conjunct, membership.value(), new KeyValues.InArray(membership.elements()));
@@ -182,7 +182,19 @@ final class Restrictions {
     }
   }
 
-  /** A column that every branch compares with a value has one of those values. */
+  /** A primary key has no NULL, so its lookup needs no request. */
+  private KeyValues getNullValues(BoundExpression operand) {
+    Column column = findColumn(operand);
+    return column != null
+            && table.source().table().getTable().primaryKeyColumnIds().contains(column.id())
+        ? new KeyValues.Single(new BoundConstant(null, operand.type()))
+        : new KeyValues.Null();
+  }
+
+  /**
+   * A column that every branch compares with a value has one of those values. One that every branch
+   * bounds by the same value, as {@code a > $1 OR (a = $1 AND id > $2)} does, is so bounded.
+   */
   private void addDisjunction(List<BoundExpression> branches) {
     List<Restrictions> alternatives =
         branches.stream()
@@ -207,6 +219,35 @@ final class Restrictions {
         equalities.putIfAbsent(
             columnId, new Equality(BoundConstant.TRUE, first.column, new KeyValues.InList(values)));
       }
+    }
+    for (Restrictions end : List.of(alternatives.getFirst(), alternatives.getLast())) {
+      for (Range range : end.lowerBounds.values()) {
+        addSharedBound(alternatives, range.bound, ComparisonOperator.GREATER_OR_EQUAL, lowerBounds);
+      }
+      for (Range range : end.upperBounds.values()) {
+        addSharedBound(alternatives, range.bound, ComparisonOperator.LESS_OR_EQUAL, upperBounds);
+      }
+    }
+  }
+
+  private void addSharedBound(
+      List<Restrictions> alternatives,
+      IndexScan.Bound candidate,
+      ComparisonOperator operator,
+      Map<Integer, Range> bounds) {
+    var shared = new IndexScan.Bound(candidate.column(), operator, candidate.value());
+    int excludedOrder = operator.acceptsOrder(1) ? -1 : 1;
+    if (alternatives.stream()
+        .allMatch(
+            alternative ->
+                alternative.comparisons.stream()
+                    .map(Range::bound)
+                    .anyMatch(
+                        bound ->
+                            bound.column().id() == shared.column().id()
+                                && !bound.operator().acceptsOrder(excludedOrder)
+                                && context.getGuards().areEqual(bound.value(), shared.value())))) {
+      bounds.putIfAbsent(shared.column().id(), new Range(BoundConstant.TRUE, shared));
     }
   }
 

@@ -93,6 +93,17 @@ final class Selectivity {
     return getRowCount() * fraction * Math.pow(BOUND_FRACTION, boundCount);
   }
 
+  /** As {@link #estimateRangeRows}, for the most common values. It is 0 if none is known. */
+  double estimateLargestRangeRows(KeyPrefix prefix, int boundCount) {
+    double fraction = prefix.columns().isEmpty() ? 0 : 1;
+    for (Column column : prefix.columns()) {
+      TableStatistics.Distribution distribution =
+          statistics == null ? null : statistics.distributions().get(column.id());
+      fraction *= distribution == null ? 0 : distribution.maxValueFraction();
+    }
+    return getRowCount() * fraction * Math.pow(BOUND_FRACTION, boundCount);
+  }
+
   /**
    * Returns the fraction of rows that satisfy {@code filters}, which {@code restrictions} has
    * analyzed.

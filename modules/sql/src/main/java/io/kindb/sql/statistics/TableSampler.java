@@ -43,6 +43,10 @@ import org.jspecify.annotations.Nullable;
 final class TableSampler {
   private static final int PARTITIONS_PER_ROUND = 32;
   private static final int MAX_ROUND_COUNT = 4;
+
+  /** A value with fewer sampled rows may be an average one. */
+  private static final int MIN_COMMON_ROW_COUNT = 8;
+
   private static final int TARGET_ROW_COUNT = 200;
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
 
@@ -184,10 +188,16 @@ final class TableSampler {
     var groups = new ArrayList<>(rowsByValue.values());
     // Half a row stands for the NULLs that the sample has missed.
     double valuesFraction = groups.stream().mapToInt(List::size).sum() / (rowsByKey.size() + 0.5);
+    int maxGroupSize = groups.stream().mapToInt(List::size).max().orElse(0);
+    double maxValueFraction =
+        maxGroupSize < MIN_COMMON_ROW_COUNT ? 0 : (double) maxGroupSize / rowsByKey.size();
     Function<Double, Optional<Distribution>> createDistribution =
         distinctCount ->
             Optional.of(
-                new Distribution(1 - valuesFraction, valuesFraction / Math.max(1, distinctCount)));
+                new Distribution(
+                    1 - valuesFraction,
+                    valuesFraction / Math.max(1, distinctCount),
+                    maxValueFraction));
     KeyCodec key = findKeyStartingWith(column);
     if (key != null) {
       return estimateDistinctCount(column, key, groups).map(createDistribution);

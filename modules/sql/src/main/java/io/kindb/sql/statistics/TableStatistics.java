@@ -5,9 +5,10 @@ import java.util.Map;
 /** The estimated size of a table, and the distributions of some of its columns, by column id. */
 public record TableStatistics(double rowCount, Map<Integer, Distribution> distributions) {
   /**
-   * {@code valueFraction} is the mean fraction of the rows that share one value other than NULL.
+   * {@code valueFraction} is the mean fraction of the rows that share one value other than NULL,
+   * and {@code maxValueFraction} that of the most common one, or 0 if the sample shows none.
    */
-  public record Distribution(double nullFraction, double valueFraction) {}
+  public record Distribution(double nullFraction, double valueFraction, double maxValueFraction) {}
 
   /** Returns whether no estimate differs enough from that of {@code other} to plan again. */
   boolean isCloseTo(TableStatistics other) {
