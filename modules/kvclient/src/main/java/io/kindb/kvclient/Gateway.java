@@ -1,6 +1,8 @@
 package io.kindb.kvclient;
 
 import io.kindb.catalog.Schema;
+import io.kindb.kvclient.read.ContendedRanges;
+import io.kindb.kvclient.read.SharedRangeBarriers;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.runtime.ClusterVersion;
@@ -32,6 +34,8 @@ public record Gateway(
     LockRegistry lockRegistry,
     RoundMonitor roundMonitor,
     SharedBarriers sharedBarriers,
+    SharedRangeBarriers rangeBarriers,
+    ContendedRanges contendedRanges,
     ClosedTimestamps closedTimestamps,
     AtomicInteger pinCount,
     Map<RetryException.Reason, Long> retryCounts) {
@@ -53,6 +57,8 @@ public record Gateway(
         new LockRegistry(loop, router, followedTerms),
         roundMonitor,
         new SharedBarriers(loop, router, cluster, roundMonitor),
+        new SharedRangeBarriers(),
+        new ContendedRanges(loop),
         new ClosedTimestamps(),
         new AtomicInteger(),
         new EnumMap<>(RetryException.Reason.class));

@@ -1,6 +1,5 @@
 package io.kindb.partition;
 
-import io.kindb.partition.protocol.BarrierScope;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -50,9 +49,7 @@ record MergedScanner(
         PartitionLeader leader = leaders.apply(partitionId);
         if (leader != null) {
           debtMillis =
-              Math.max(
-                  debtMillis,
-                  leader.getReadHandler().getBarriers().computeDebtMillis(BarrierScope.GLOBAL));
+              Math.max(debtMillis, leader.getReadHandler().getBarriers().computeDebtMillis());
         }
       }
     }

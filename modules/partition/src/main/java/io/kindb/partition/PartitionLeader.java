@@ -15,6 +15,7 @@ import io.kindb.partition.leader.commit.Participant;
 import io.kindb.partition.leader.lock.RowLockHandler;
 import io.kindb.partition.leader.log.ChangeLogHandler;
 import io.kindb.partition.leader.log.DeleteLogHandler;
+import io.kindb.partition.leader.read.RangeBarrierOpener;
 import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.leader.sequence.SequenceAllocator;
 import io.kindb.partition.lock.RowLockTable;
@@ -267,6 +268,9 @@ final class PartitionLeader {
       // A read changes no state, so its failure does not end the leadership.
       case PartitionRequest.Read<?> read -> Promise.start(() -> reads.read(read));
       case PartitionRequest.Prepare prepare -> prepareBetweenBarriers(sourceNodeId, prepare);
+      case PartitionRequest.OpenRanges open ->
+          new RangeBarrierOpener(leadership, fence, participant::listUndecidedCommits)
+              .openBarrier(open);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) ->
           delayAcknowledgement(participant.recoverVote(id));

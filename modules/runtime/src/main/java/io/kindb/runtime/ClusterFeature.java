@@ -18,6 +18,9 @@ public enum ClusterFeature {
    */
   LOCKED_BACKFILLS(7),
 
+  /** A barrier covers key ranges. Until then, a contended statement takes a global snapshot. */
+  RANGE_BARRIERS(7),
+
   /** The image lists the recent rewrites. An older metadata log is replayed without them. */
   RECENT_REWRITES(4),
 

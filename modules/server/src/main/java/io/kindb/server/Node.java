@@ -133,6 +133,7 @@ public final class Node implements AutoCloseable {
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       partitionHosts.getLast().setLeaderLocator(gateway.router()::findBatchNodeId);
       gateway.sharedBarriers().serveRequests(BarrierTimestamp.createRunner(gateway));
+      gateway.rangeBarriers().serveRequests(gateway);
       engines.add(
           sql.createEngine(
               gateway,

@@ -20,7 +20,6 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -51,12 +50,6 @@ public final class BarrierTimestamp {
   private static final long MAX_TIMEOUT_MILLIS = 3_200;
   private static final int MAX_ATTEMPT_COUNT = 16;
 
-  /** A statement whose partial barrier needs a longer time takes a global snapshot. */
-  private static final long PARTIAL_TIMEOUT_MILLIS = 800;
-
-  /** After a slower round, a partial barrier would probably expire. */
-  private static final long MAX_PARTIAL_ROUND_MILLIS = PARTIAL_TIMEOUT_MILLIS * 2 / 5;
-
   private static final long INITIAL_ARBITER_TIMEOUT_MILLIS = 800;
 
   /** A barrier with an arbiter delays commits so little that it can outlast slow rounds. */
@@ -67,22 +60,8 @@ public final class BarrierTimestamp {
 
   private static final long MAX_ESTIMATED_DEBT_MILLIS = 2_000;
 
-  /** A partial barrier opens at the partitions with a longer round trip first. */
-  private static final long MAX_FAST_PARTIAL_ROUND_MILLIS = 150;
-
-  /** A barrier is narrow if it has at most an eighth of all partitions. */
-  private static final int NARROW_FRACTION_DIVISOR = 8;
-
   /** The result of a round in which a partition reports an expired barrier. */
   private static final long EXPIRED = Long.MAX_VALUE;
-
-  /** The result of a round without a barrier. */
-  private static final class PartialRound {
-    final List<Integer> slowIds = new ArrayList<>();
-    final List<Integer> fastIds = new ArrayList<>();
-    long durationMillis;
-    long debtMillis;
-  }
 
   private final Gateway gateway;
   private final ReadSender sender;
@@ -112,110 +91,9 @@ public final class BarrierTimestamp {
     return chooseWithBarrier(0);
   }
 
-  /**
-   * As {@link #chooseTimestamp}, for {@code partitionIds} and the rows of {@code entries} only.
-   * Yields nothing if the rounds are too slow for a barrier that blocks commits.
-   *
-   * @param isFirst whether this is the statement's first barrier. A later narrow one does not wait
-   */
-  Promise<OptionalLong> choosePartialTimestamp(
-      List<Integer> partitionIds, BarrierEntries entries, boolean isFirst) {
-    boolean isNarrow = partitionIds.size() * NARROW_FRACTION_DIVISOR <= sender.getPartitionCount();
-    BarrierScope scope = isNarrow ? BarrierScope.NARROW : BarrierScope.WIDE;
-    boolean awaitsDebt = isFirst || scope == BarrierScope.WIDE;
-    return measurePartialRound(partitionIds, scope)
-        .then(
-            round ->
-                round.durationMillis > MAX_PARTIAL_ROUND_MILLIS
-                    ? Promise.of(EXPIRED)
-                    : sender
-                        .interruptOnCancel(
-                            gateway
-                                .roundMonitor()
-                                .awaitBarrierPeriod(awaitsDebt ? round.debtMillis : 0))
-                        .then(_ -> repeatPartialBarrier(round, entries, scope)))
-        .map(timestamp -> timestamp == EXPIRED ? OptionalLong.empty() : OptionalLong.of(timestamp));
-  }
-
-  /** A barrier that fails before its timeout has met a new leader, so a second one follows. */
-  private Promise<Long> repeatPartialBarrier(
-      PartialRound round, BarrierEntries entries, BarrierScope scope) {
-    long endMillis = gateway.loop().getMonotonicMillis() + PARTIAL_TIMEOUT_MILLIS;
-    return runPartialBarrier(round, entries, scope)
-        .then(
-            timestamp ->
-                timestamp == EXPIRED && gateway.loop().getMonotonicMillis() < endMillis
-                    ? runPartialBarrier(round, entries, scope)
-                    : Promise.of(timestamp));
-  }
-
-  /** Finds the slow partitions and the highest debt, and fails if a partition is unavailable. */
-  private Promise<PartialRound> measurePartialRound(
-      List<Integer> partitionIds, BarrierScope scope) {
-    long startMillis = gateway.loop().getMonotonicMillis();
-    var round = new PartialRound();
-    PartitionRequest.Read<?> request = createRequest(new ReadTime.BarrierProbe(scope));
-    return Parallel.map(
-            partitionIds,
-            partitionIds.size(),
-            id ->
-                sender
-                    .send(id, request)
-                    .map(
-                        response -> {
-                          round.durationMillis = gateway.loop().getMonotonicMillis() - startMillis;
-                          boolean isSlow = round.durationMillis > MAX_FAST_PARTIAL_ROUND_MILLIS;
-                          (isSlow ? round.slowIds : round.fastIds).add(id);
-                          if (response instanceof PartitionResponse.BarrierDebt(long debtMillis)) {
-                            round.debtMillis = Math.max(round.debtMillis, debtMillis);
-                          } else if (isSlow) {
-                            round.debtMillis = DEBT_PER_DURATION * round.durationMillis;
-                          }
-                          return Unit.VALUE;
-                        }))
-        .map(_ -> round);
-  }
-
-  /** Opens the barrier at the slow partitions first, so no commit of the others waits for them. */
-  private Promise<Long> runPartialBarrier(
-      PartialRound round, BarrierEntries entries, BarrierScope scope) {
-    TransactionId id = gateway.committer().createTransactionId();
-    var partitionIds = new LinkedHashSet<>(round.fastIds);
-    partitionIds.addAll(round.slowIds);
-    var open = new ReadTime.OpenBarrier(id, PARTIAL_TIMEOUT_MILLIS, recordsTombstones, null, scope);
-    entries.clear();
-    return openBarrier(round.slowIds, entries, open, 0)
-        .then(clock -> openBarrier(round.fastIds, entries, open, clock))
-        .then(
-            clock -> {
-              var addedIds = new ArrayList<>(entries.getRowPartitionIds());
-              addedIds.removeAll(partitionIds);
-              partitionIds.addAll(addedIds);
-              return askPartitions(addedIds, open).map(addedClock -> Math.max(clock, addedClock));
-            })
-        .then(
-            timestamp ->
-                askPartitions(List.copyOf(partitionIds), new ReadTime.CloseBarrier(id, timestamp)))
-        .recover(
-            failure -> {
-              var close =
-                  createRequest(new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()));
-              partitionIds.forEach(partitionId -> gateway.router().sendRead(partitionId, close));
-              return Promise.failed(failure);
-            });
-  }
-
-  /** Yields the highest of {@code earlierClock} and the clocks of {@code partitionIds}. */
-  private Promise<Long> openBarrier(
-      List<Integer> partitionIds,
-      BarrierEntries entries,
-      ReadTime.OpenBarrier open,
-      long earlierClock) {
-    Promise<Long> clock = askPartitions(partitionIds, open);
-    return entries
-        .scanPartitions(partitionIds, open)
-        .then(_ -> clock)
-        .map(value -> Math.max(value, earlierClock));
+  /** Raises this node's clock above those of all leaders, and opens no barrier. */
+  Promise<Unit> observeClocks() {
+    return runRound(ReadTime.LATEST).map(_ -> Unit.VALUE);
   }
 
   private static long computeTimeoutMillis(int attemptIndex, long roundMillis) {
@@ -392,18 +270,6 @@ public final class BarrierTimestamp {
         .map(timestamps -> timestamps.stream().reduce(minTimestamp, Math::max))
         .forwardTo(result);
     return result;
-  }
-
-  /**
-   * Yields the highest timestamp of {@code partitionIds} at {@code time}, or 0 if there are none.
-   */
-  private Promise<Long> askPartitions(List<Integer> partitionIds, ReadTime time) {
-    PartitionRequest.Read<?> request = createRequest(time);
-    return Parallel.map(
-            partitionIds,
-            partitionIds.size(),
-            id -> sender.send(id, request).map(response -> readTimestamp(id, response)))
-        .map(timestamps -> timestamps.stream().reduce(0L, Math::max));
   }
 
   private PartitionRequest.Read<?> createRequest(ReadTime time) {

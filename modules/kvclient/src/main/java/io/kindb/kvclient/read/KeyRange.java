@@ -71,17 +71,6 @@ public record KeyRange(
         : new KeyRange(Bytes.computeSuccessor(lastKey), endKey, false, rowTableId, projection);
   }
 
-  /** Returns the part of this range that {@link #getRemainder} excludes. */
-  KeyRange getScannedPart(PartitionResponse.Page page) {
-    KeyRange remainder = getRemainder(page);
-    if (remainder == null) {
-      return this;
-    }
-    return descending
-        ? new KeyRange(remainder.endKey, endKey, true, rowTableId)
-        : new KeyRange(startKey, remainder.startKey, false, rowTableId);
-  }
-
   /** Returns the most keys that one request reads. A projected page is decoded as a whole. */
   int getMaxPageSize() {
     return projection == null
@@ -90,6 +79,11 @@ public record KeyRange(
             MAX_PROJECTED_VALUE_COUNT / projection.columns().size(),
             KeyCursor.MAX_PAGE_SIZE / 2,
             MAX_PROJECTED_PAGE_SIZE);
+  }
+
+  boolean liesWithin(byte[] outerStartKey, byte[] outerEndKey) {
+    return Bytes.ORDER.compare(outerStartKey, startKey) <= 0
+        && Bytes.ORDER.compare(endKey, outerEndKey) <= 0;
   }
 
   boolean containsKey(byte[] key) {

@@ -175,12 +175,15 @@ public final class KeyReader {
    * 54000 or 40001 if the rows do not fit the memory together.
    */
   public Promise<List<StoredRow>> getRows(List<byte[]> keys) {
-    return readRows(keys, ReadWindow::readAllRows);
+    recordRequestedRows(keys);
+    return lookUpRows(
+        keys, (reader, someKeys) -> reader.readRows(someKeys, ReadWindow::readAllRows));
   }
 
   /** As {@link #getRows}, but yields only the rows of the first keys if they are large. */
   public Promise<List<StoredRow>> getFirstRows(List<byte[]> keys) {
-    return readRows(keys, ReadWindow::readFirstRows);
+    recordRequestedRows(keys);
+    return lookUpRows(keys, KeyReader::readFirstRows);
   }
 
   /**
@@ -188,34 +191,48 @@ public final class KeyReader {
    * same index of {@code itemKeys}.
    */
   public Promise<List<StoredRow>> getFirstItemRows(List<byte[]> itemKeys, List<byte[]> keys) {
-    int coveredCount = 0;
-    while (coveredCount < keys.size()
-        && recorder.findReadSet() != null
-        && !sender.isRestarted()
-        && requireNonNull(snapshot).isEntryCovered(itemKeys.get(coveredCount))) {
-      coveredCount++;
+    RequestedRanges ranges = recorder.findRequestedRanges();
+    if (ranges != null && !keys.isEmpty() && !ranges.coversItem(itemKeys.getFirst())) {
+      ranges.addRows(keys);
     }
-    return coveredCount == 0 ? getFirstRows(keys) : readCoveredRows(keys.subList(0, coveredCount));
+    return lookUpRows(keys, KeyReader::readFirstRows);
   }
 
-  private Promise<List<StoredRow>> readCoveredRows(List<byte[]> keys) {
-    Snapshot target = requireNonNull(snapshot);
-    Snapshot covered = target.createCoveredCopy();
-    return new KeyReader(gateway, schema, covered, fence, sender::throwIfCancelled)
-        .getFirstRows(keys)
-        .handle(
-            rows -> {
-              ReadSet readSet = recorder.findReadSet();
-              if (readSet != null && !sender.isRestarted()) {
-                keys.subList(0, rows.size()).forEach(readSet::recordCoveredRow);
-              }
-              return Promise.of(rows);
-            },
-            failure ->
-                Promise.failed(
-                    !covered.hasTimestamp() && recorder.isRecording()
-                        ? sender.restart(target::restartAfterConflict)
-                        : failure));
+  private void recordRequestedRows(List<byte[]> keys) {
+    RequestedRanges ranges = recorder.findRequestedRanges();
+    if (ranges != null) {
+      ranges.addRows(keys);
+    }
+  }
+
+  private Promise<List<StoredRow>> lookUpRows(List<byte[]> keys, CoveredReader.RowLookup lookup) {
+    if (!keys.isEmpty() && needsBarrier()) {
+      return snapshotReader.awaitBarrier().then(_ -> lookUpRows(keys, lookup));
+    }
+    CoveredReader covered = findCoveredReader();
+    return covered == null ? lookup.apply(this, keys) : covered.readRows(keys, lookup);
+  }
+
+  private boolean needsBarrier() {
+    return snapshot != null && snapshot.isBarrierRequired() && !sender.isRestarted();
+  }
+
+  private @Nullable CoveredReader findCoveredReader() {
+    BarrierCoverage coverage = snapshot == null ? null : snapshot.findCoverage();
+    if (coverage == null || sender.isRestarted()) {
+      return null;
+    }
+    sender.throwIfCancelled();
+    return new CoveredReader(this, sender, recorder, requireNonNull(snapshot), coverage);
+  }
+
+  /** Returns a reader that records nothing. */
+  KeyReader withSnapshot(Snapshot otherSnapshot) {
+    return new KeyReader(gateway, schema, otherSnapshot, fence, sender::throwIfCancelled);
+  }
+
+  private Promise<List<StoredRow>> readFirstRows(List<byte[]> keys) {
+    return readRows(keys, ReadWindow::readFirstRows);
   }
 
   /** A few keys are tried without a reservation, until a row has proved too large for that. */
@@ -382,6 +399,30 @@ public final class KeyReader {
 
   /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
   Promise<PageResult> readPage(KeyRange range, int limit, int maxBytes) {
+    recordRequestedScan(range, limit);
+    if (needsBarrier()) {
+      return snapshotReader.awaitBarrier().then(_ -> lookUpPage(range, limit, maxBytes));
+    }
+    return lookUpPage(range, limit, maxBytes);
+  }
+
+  private void recordRequestedScan(KeyRange range, int limit) {
+    RequestedRanges ranges = recorder.findRequestedRanges();
+    if (ranges != null) {
+      boolean isFirst = ranges.isEmpty();
+      ranges.addScan(range, limit);
+      if (isFirst && gateway.contendedRanges().containsRange(range.startKey())) {
+        requireNonNull(snapshot).requireBarrier();
+      }
+    }
+  }
+
+  private Promise<PageResult> lookUpPage(KeyRange range, int limit, int maxBytes) {
+    CoveredReader covered = findCoveredReader();
+    Promise<PageResult> page = covered == null ? null : covered.tryReadPage(range, limit, maxBytes);
+    if (page != null) {
+      return page;
+    }
     ForwardedRows.Scan forwarded =
         range.rowTableId() > 0
                 && recorder.findReadSet() != null
@@ -452,6 +493,7 @@ public final class KeyReader {
     if (scannedPartitionIds != null || snapshot == null || sender.isRestarted()) {
       return Promise.of(Optional.empty());
     }
+    recordRequestedScan(range, limit);
     if (beginUncertainScan()) {
       recorder.recordRequest(KeyCodec.ANY_PARTITION);
       return snapshot.hasTimestamp()
@@ -541,11 +583,9 @@ public final class KeyReader {
 
   private static void storeRows(
       KeyBatch batch, PartitionResponse.Rows response, @Nullable StoredRow[] rows) {
-    for (int index = 0; index < response.values().size(); index++) {
-      rows[batch.positions().get(index)] = new StoredRow(response.values().get(index), false);
-    }
-    for (int index : response.tombstoneIndexes()) {
-      rows[batch.positions().get(index)] = new StoredRow(null, true);
+    List<StoredRow> storedRows = response.listRows();
+    for (int index = 0; index < storedRows.size(); index++) {
+      rows[batch.positions().get(index)] = storedRows.get(index);
     }
   }
 }

@@ -108,6 +108,26 @@ final class ReadRecorder {
     }
   }
 
+  void recordCoveredRow(byte[] key) {
+    ReadSet readSet = findReadSet();
+    if (readSet != null && !sender.isRestarted()) {
+      readSet.recordCoveredRow(key);
+    }
+  }
+
+  void recordCoveredPage(KeyRange range, int limit, int maxBytes, PartitionResponse.Page page) {
+    ReadSet readSet = findReadSet();
+    if (readSet != null && !sender.isRestarted()) {
+      readSet.recordCoveredPage(range, limit, maxBytes, page);
+    }
+  }
+
+  /** Returns null if no barrier can follow this attempt. */
+  @Nullable RequestedRanges findRequestedRanges() {
+    ReadSet readSet = findReadSet();
+    return readSet == null || sender.isRestarted() ? null : readSet.getRequestedRanges();
+  }
+
   Unit recordRows(List<byte[]> keys, @Nullable StoredRow[] rows, @Nullable RowFetch fetch) {
     ReadSet readSet = findReadSet();
     if (readSet != null && !sender.isRestarted()) {

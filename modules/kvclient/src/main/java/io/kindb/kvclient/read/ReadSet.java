@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +52,6 @@ final class ReadSet {
   private static final int MAX_WIDE_READ_COUNT = 4_096;
   private static final int KEY_OVERHEAD_BYTES = 48;
   private static final int PAGE_OVERHEAD_BYTES = 256;
-  private static final int MAX_EARLIER_SCAN_COUNT = 32;
 
   /** The observation of a partition whose observed clock is below the snapshot's timestamp. */
   private static final int STALE = -1;
@@ -61,17 +59,16 @@ final class ReadSet {
   private final ClosedTimestamps closedTimestamps;
   private final NodeClocks nodeClocks;
   private final EventLoop loop;
+  private final RequestedRanges requestedRanges = new RequestedRanges();
 
   /** By partition id, the {@link #contactCount} at its first request. */
   private final Int2IntMap observations = new Int2IntOpenHashMap(1);
 
-  /** By partition id, the {@link #contactCount} after its contact, or 0 if it had a barrier. */
+  /** By partition id, the {@link #contactCount} after its contact. */
   private final Int2IntMap contactNumbers = new Int2IntOpenHashMap(1);
 
   private long startSequenceNumber;
   private Int2LongMap startClocks;
-  private List<Integer> earlierPartitionIds = List.of();
-  private List<PageRead> earlierEntryScans = List.of();
   private @Nullable MemoryAccount memory;
   private List<Read> reads = new ArrayList<>();
   private int contactCount;
@@ -119,6 +116,11 @@ final class ReadSet {
   }
 
   void recordPage(KeyRange range, int limit, int maxBytes, PartitionResponse.Page page) {
+    recordContact(range.getPartitionId());
+    addPage(range, limit, maxBytes, page);
+  }
+
+  private void addPage(KeyRange range, int limit, int maxBytes, PartitionResponse.Page page) {
     List<byte[]> entryKeys = range.rowTableId() == 0 ? null : List.copyOf(page.keys());
     long byteCount = (long) PAGE_OVERHEAD_BYTES + range.startKey().length + range.endKey().length;
     if (entryKeys != null) {
@@ -126,33 +128,17 @@ final class ReadSet {
         byteCount += KEY_OVERHEAD_BYTES + entryKeys.get(index).length;
       }
     }
-    recordContact(range.getPartitionId());
     addRead(new PageRead(range, limit, maxBytes, entryKeys), byteCount);
   }
 
   /** Records that the snapshot has discarded its timestamp and its observed clocks. */
   void recordRestart() {
-    var entryScans = new ArrayList<PageRead>();
-    for (Read read : reads) {
-      if (read instanceof PageRead page
-          && page.entryKeys != null
-          && entryScans.size() < MAX_EARLIER_SCAN_COUNT) {
-        entryScans.add(new PageRead(page.range, page.limit, page.maxBytes, null));
-      }
-    }
-    earlierEntryScans = entryScans.isEmpty() ? earlierEntryScans : entryScans;
-    earlierPartitionIds = listPartitionIds();
+    requestedRanges.recordRestart();
     startSequenceNumber = closedTimestamps.getSequenceNumber();
     startClocks = nodeClocks.createCopy();
     observations.clear();
     contactNumbers.clear();
     contactCount = 0;
-  }
-
-  /** Records that the snapshot's timestamp was chosen under a barrier at {@code partitionId}. */
-  void recordBarrier(int partitionId) {
-    observations.put(partitionId, 0);
-    contactNumbers.put(partitionId, 0);
   }
 
   /** Returns whether the current attempt has read many rows or pages. */
@@ -169,23 +155,20 @@ final class ReadSet {
         && observations.size() > Math.min(partitionCount / 2, MAX_WIDE_READ_COUNT / 4);
   }
 
-  /** Returns the partitions that any attempt has asked, which may include {@code ANY_PARTITION}. */
-  List<Integer> listPartitionIds() {
-    return Stream.concat(earlierPartitionIds.stream(), observations.keySet().intStream().boxed())
-        .distinct()
-        .sorted()
-        .toList();
+  RequestedRanges getRequestedRanges() {
+    return requestedRanges;
   }
 
-  /** Returns the first index scans of the last restarted attempt that had any. */
-  List<PageRead> getEarlierEntryScans() {
-    return earlierEntryScans;
-  }
-
-  /** Records the read of a row for a covered entry, which is no contact. */
+  /** Records a read that a barrier covers. It is no contact, and any contact invalidates it. */
   void recordCoveredRow(byte[] key) {
-    observations.mergeInt(Keys.getPartitionId(key), 0, Math::min);
+    recordStaleClock(Keys.getPartitionId(key));
     recordEarlierRow(key);
+  }
+
+  /** As {@link #recordCoveredRow}. */
+  void recordCoveredPage(KeyRange range, int limit, int maxBytes, PartitionResponse.Page page) {
+    recordStaleClock(range.getPartitionId());
+    addPage(range, limit, maxBytes, page);
   }
 
   /**
@@ -193,11 +176,11 @@ final class ReadSet {
    * not fit the memory budget.
    */
   @Nullable List<Read> takeUnvalidatedReads() {
-    if (overflowed) {
-      return observations.keySet().intStream().anyMatch(this::needsValidation) ? null : List.of();
-    }
     if (contactCount == 0 || (reads.size() == 1 && reads.getFirst() instanceof RowRead)) {
       return List.of();
+    }
+    if (overflowed) {
+      return observations.keySet().intStream().anyMatch(this::needsValidation) ? null : List.of();
     }
     var unvalidatedReads = new ArrayList<Read>();
     int startIndex = contactCount == validatedContactCount ? validatedReadCount : 0;

@@ -3,15 +3,16 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.KeyCodec;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.StatementWaits;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.RangeBarrierRequest;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,17 +24,15 @@ import org.jspecify.annotations.Nullable;
  * timestamp was taken after observing the clock of every partition.
  *
  * <p>An uncertain snapshot may hold a write without one that preceded it, so its {@link ReadSet} is
- * validated. After two restarts of either kind, its timestamp is chosen under a barrier at those
- * partitions.
+ * validated. After a restart of either kind, its timestamp is chosen under a barrier on the keys
+ * that it has read.
  */
 public final class Snapshot {
-  private static final int BARRIER_RESTART_COUNT = 2;
+  /** A statement that no {@link RangeBarrier} can cover takes a global snapshot after these. */
+  private static final int MAX_LARGE_RESTART_COUNT = 2;
 
-  /** Each attempt may read a partition that the barrier of the previous ones does not cover. */
-  private static final int GLOBAL_TIMESTAMP_RESTART_COUNT = 8;
-
-  /** A wider barrier costs commits more than a global one, which is shared and has an arbiter. */
-  private static final int MAX_PARTIAL_BARRIER_PARTITION_COUNT = 200;
+  /** Each attempt may read a changing key that the barrier of the previous ones does not cover. */
+  private static final int MAX_RESTART_COUNT = 8;
 
   /** A statement that loses its history after this long needs a pin. */
   private static final long MAX_UNPINNED_MILLIS = 10_000;
@@ -51,7 +50,6 @@ public final class Snapshot {
   private final boolean repeatable;
   private long timestamp;
   private long settledTimestamp;
-  private long defaultObservedClock;
   private boolean closed;
   private boolean retainsCatalog;
   private boolean globalTimestampRequired;
@@ -64,7 +62,9 @@ public final class Snapshot {
   /** The reads that the attempt may still make with a lazy {@link SnapshotPin}. */
   private int remainingLazyReadCount;
 
-  private List<KeyRange> coveredRanges = List.of();
+  private boolean isBarrierRequired;
+  private int barrierCount;
+  private @Nullable BarrierCoverage coverage;
   private @Nullable SnapshotPin pin;
   private @Nullable StatementWaits waits;
   private @Nullable Promise<?> pendingTimestamp;
@@ -233,38 +233,41 @@ public final class Snapshot {
    * Returns whether the next read must first obtain a timestamp for {@link #useBarrierTimestamp}.
    */
   boolean isBarrierRequired() {
-    return timestamp == 0 && !globalTimestampRequired && restartCount >= BARRIER_RESTART_COUNT;
+    return isBarrierRequired
+        && timestamp == 0
+        && !globalTimestampRequired
+        && readSet.getRequestedRanges().fitsBarrier();
   }
 
-  boolean isFirstBarrier() {
-    return restartCount == BARRIER_RESTART_COUNT;
+  /** Has no effect on a timestamp that is chosen already, or if no barrier can cover the reads. */
+  void requireBarrier() {
+    RequestedRanges ranges = readSet.getRequestedRanges();
+    isBarrierRequired =
+        ranges.fitsBarrier()
+            && !ranges.isEmpty()
+            && gateway.clusterVersion().isActive(ClusterFeature.RANGE_BARRIERS);
   }
 
-  /**
-   * A barrier at {@code partitionIds} chose {@code barrierTimestamp}. A commit that was prepared
-   * there when it opened may have a higher timestamp from another participant, and is uncertain.
-   */
-  void useBarrierTimestamp(
-      long barrierTimestamp, List<Integer> partitionIds, List<KeyRange> entryRanges) {
-    timestamp = barrierTimestamp;
-    coveredRanges = entryRanges;
-    for (int partitionId : partitionIds) {
-      observedClocks.put(partitionId, barrierTimestamp);
-      readSet.recordBarrier(partitionId);
-    }
+  /** Each further barrier of the statement follows twice as many entries. */
+  RangeBarrierRequest createBarrierRequest(FenceTag tag, int partitionCount) {
+    return readSet.getRequestedRanges().createRequest(tag, partitionCount, 1 << ++barrierCount);
   }
 
-  /** Returns whether {@code entryKey} lies in a range that {@link BarrierEntries} has covered. */
-  boolean isEntryCovered(byte[] entryKey) {
-    return !coveredRanges.isEmpty()
-        && coveredRanges.stream().anyMatch(range -> range.containsKey(entryKey));
+  void useBarrierTimestamp(BarrierCoverage newCoverage) {
+    timestamp = newCoverage.answer().timestamp();
+    coverage = newCoverage;
   }
 
-  /** Returns a snapshot at the same timestamp, for which no later vote is uncertain. */
-  Snapshot createCoveredCopy() {
+  /** Returns null unless a {@link RangeBarrier} has chosen the timestamp. */
+  @Nullable BarrierCoverage findCoverage() {
+    return coverage;
+  }
+
+  /** Returns a snapshot at the same timestamp, for which no later commit is uncertain. */
+  Snapshot createSettledCopy() {
     var copy = new Snapshot(gateway);
     copy.timestamp = timestamp;
-    copy.defaultObservedClock = timestamp;
+    copy.settleTimestamp();
     return copy;
   }
 
@@ -285,7 +288,7 @@ public final class Snapshot {
     long observedClock =
         pin != null || isSettled()
             ? ReadTime.Snapshot.NO_UNCERTAINTY
-            : observedClocks.getOrDefault(partitionId, defaultObservedClock);
+            : observedClocks.getOrDefault(partitionId, 0L);
     return new ReadTime.Snapshot(timestamp, observedClock);
   }
 
@@ -338,18 +341,12 @@ public final class Snapshot {
         pin == null, "the global snapshot at timestamp=%d was restarted", timestamp);
     timestamp = 0;
     observedClocks.clear();
-    coveredRanges = List.of();
+    coverage = null;
     readSet.recordRestart();
-    if (++restartCount >= GLOBAL_TIMESTAMP_RESTART_COUNT
-        || (isBarrierRequired() && !allowsPartialBarrier())) {
+    requireBarrier();
+    if (++restartCount >= (isBarrierRequired ? MAX_RESTART_COUNT : MAX_LARGE_RESTART_COUNT)) {
       restartWithGlobalTimestamp();
     }
-  }
-
-  private boolean allowsPartialBarrier() {
-    List<Integer> partitionIds = readSet.listPartitionIds();
-    return partitionIds.size() < MAX_PARTIAL_BARRIER_PARTITION_COUNT
-        && !partitionIds.contains(KeyCodec.ANY_PARTITION);
   }
 
   /**
@@ -362,6 +359,8 @@ public final class Snapshot {
       restartWithGlobalTimestamp();
     } else {
       restartAfterConflict();
+      // A new leader alone is no sign of contention.
+      isBarrierRequired &= restartCount > 1;
     }
   }
 
@@ -371,6 +370,7 @@ public final class Snapshot {
       releasePin();
       pin = null;
       timestamp = 0;
+      coverage = null;
       globalTimestampRequired = true;
     }
   }

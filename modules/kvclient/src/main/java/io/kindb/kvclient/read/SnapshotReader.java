@@ -12,12 +12,12 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResult;
+import io.kindb.partition.protocol.RangeBarrierRequest;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +114,7 @@ final class SnapshotReader {
             .then(_ -> read(partitionId, alone, requestFactory));
       }
       if (snapshot.isBarrierRequired()) {
-        return runBarrier(snapshot).then(_ -> read(partitionId, alone, requestFactory));
+        return awaitBarrier().then(_ -> read(partitionId, alone, requestFactory));
       }
       if (alone) {
         Promise<T> first = readAt(snapshot, partitionId, requestFactory.apply(ReadTime.LATEST));
@@ -162,26 +162,42 @@ final class SnapshotReader {
             });
   }
 
-  /** Chooses the timestamp under a barrier at the partitions that the statement has read. */
-  private Promise<Unit> runBarrier(Snapshot target) {
-    ReadSet readSet = requireNonNull(target.findReadSet());
-    List<Integer> readIds = readSet.listPartitionIds();
-    var entries =
-        new BarrierEntries(
-            sender, readSet.getEarlierEntryScans(), 1 << (target.getRestartCount() - 1));
+  /** Chooses the timestamp under a barrier on the keys that the statement has requested. */
+  Promise<Unit> awaitBarrier() {
+    Snapshot target = requireNonNull(snapshot);
+    Promise<?> pending = target.getPendingTimestamp();
+    if (pending != null) {
+      return pending.map(_ -> Unit.VALUE);
+    }
+    sender.throwIfCancelled();
+    int restartCount = target.getRestartCount();
+    RangeBarrierRequest request =
+        target.createBarrierRequest(sender.getTag(), sender.getPartitionCount());
     Promise<Unit> barrier =
         target
             .measureWait(
                 Phase.PARTIAL_BARRIER,
-                new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
-                    .choosePartialTimestamp(readIds, entries, target.isFirstBarrier()))
+                sender.interruptOnCancel(gateway.rangeBarriers().requestBarrier(gateway, request)))
             .map(
-                timestamp -> {
-                  if (timestamp.isEmpty()) {
-                    throw sender.restart(target::restartWithGlobalTimestamp);
+                answer -> {
+                  if (target.getRestartCount() != restartCount
+                      || target.hasTimestamp()
+                      || target.isGlobalTimestampRequired()) {
+                    throw new RetryException(Reason.READ_RESTART);
                   }
-                  target.useBarrierTimestamp(
-                      timestamp.getAsLong(), readIds, entries.getCoveredRanges());
+                  if (answer.timestamp() == 0) {
+                    throw sender.restart(target::restartAfterConflict);
+                  }
+                  sender.recordConfirmation();
+                  target.useBarrierTimestamp(new BarrierCoverage(request, answer));
+                  if (!request.scans().isEmpty()) {
+                    gateway
+                        .contendedRanges()
+                        .recordBarrier(
+                            request.scans().getFirst().startKey(),
+                            answer.timestamp(),
+                            answer.isContended());
+                  }
                   return Unit.VALUE;
                 });
     target.setPendingTimestamp(barrier);

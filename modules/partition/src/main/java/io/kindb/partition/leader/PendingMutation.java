@@ -392,6 +392,7 @@ public final class PendingMutation {
       }
     }
     leadership.pendingWrites.addWrites(mutation, voteTimestamp, owner);
+    leadership.rangeBarriers.recordWrites(mutation.writes(), owner);
   }
 
   /**

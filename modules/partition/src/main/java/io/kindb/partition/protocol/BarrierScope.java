@@ -3,7 +3,7 @@ package io.kindb.partition.protocol;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
-/** How many of the partitions a barrier has. It decides the barrier's share of their time. */
+/** How many of the partitions a barrier has. Only 0.5.0 sends another value than GLOBAL. */
 @Since(6)
 public enum BarrierScope {
   /** Any partial barrier that is not narrow, and every barrier before cluster version 6. */

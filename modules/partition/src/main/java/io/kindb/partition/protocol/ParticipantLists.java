@@ -39,6 +39,11 @@ public final class ParticipantLists {
     return list.length == 3 && list[2] < 0;
   }
 
+  /** Returns whether only the primary has the full list. */
+  public static boolean isWide(int[] list) {
+    return getParticipantCount(list) > MAX_FULLY_LISTED_COUNT;
+  }
+
   public static int getParticipantCount(int[] list) {
     return isDelegating(list) ? -list[2] : list.length;
   }

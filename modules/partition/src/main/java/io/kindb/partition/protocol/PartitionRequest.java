@@ -270,6 +270,17 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
   record ScanTombstones(FenceTag tag, ReadTime time, byte[] startKey, int limit)
       implements Read<PartitionResponse.Page> {}
 
+  /**
+   * Opens the barrier {@code id} on keys of this partition, or adds them to it. Later commits of
+   * those keys wait for {@link ReadTime.CloseRanges}, for at most {@code timeoutMillis}.
+   *
+   * @param scans as in {@link RangeBarrierRequest}
+   */
+  @Tag(32)
+  @Since(7)
+  record OpenRanges(TransactionId id, long timeoutMillis, List<byte[]> rowKeys, List<Scan> scans)
+      implements PartitionRequest<PartitionResponse.OpeningResponse> {}
+
   /** Sent to the node that holds the pin. */
   @Tag(5)
   record Unpin(long pinId) implements PartitionRequest<PartitionResponse.Done> {}

@@ -4,6 +4,7 @@ import io.kindb.catalog.RowProjection;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public sealed interface PartitionResponse {
 
   /** The result of a scan, with or without a projection. */
   sealed interface PageResult extends ReadResult {}
+
+  /** A barrier on key ranges, or its refusal. */
+  sealed interface OpeningResponse extends PartitionResponse {}
 
   /** A pin, or its refusal. */
   sealed interface PinResponse extends PartitionResponse {}
@@ -62,6 +66,7 @@ public sealed interface PartitionResponse {
   /** The refusal of a request for its catalog version (I13). */
   sealed interface FenceRefusal
       extends MarkResponse,
+          OpeningResponse,
           ReadResponse,
           LockResponse,
           StepResponse,
@@ -109,7 +114,29 @@ public sealed interface PartitionResponse {
   @Tag(7)
   record Rows(
       long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes)
-      implements RowsResult {}
+      implements RowsResult {
+    public List<StoredRow> listRows() {
+      var rows = new ArrayList<StoredRow>(values.size());
+      values.forEach(value -> rows.add(new StoredRow(value, false)));
+      for (int index : tombstoneIndexes) {
+        rows.set(index, new StoredRow(null, true));
+      }
+      return rows;
+    }
+  }
+
+  /**
+   * A barrier is open on the requested ranges.
+   *
+   * @param token changes if the barrier expires, or is opened by another leader
+   * @param participantIds those of the undecided commits that write its keys. {@code ANY_PARTITION}
+   *     stands for those of a wide commit
+   * @param pages for each scan of entries the first ones, also those of undecided commits
+   */
+  @Tag(74)
+  @Since(7)
+  record RangesOpened(long token, int[] participantIds, List<Page> pages)
+      implements OpeningResponse {}
 
   /**
    * The read needs the disk, and too many others wait for it; the router sends it again. Or the
@@ -118,7 +145,7 @@ public sealed interface PartitionResponse {
   @Tag(71)
   record Overloaded() implements ReadResponse, LockResponse, StepResponse {}
 
-  /** For {@code debtMillis}, barriers have exceeded their share of the partition's time. */
+  /** The answer to the {@code BarrierProbe} of a 0.5.0 node. */
   @Tag(73)
   @Since(6)
   record BarrierDebt(long debtMillis) implements ReadResponse {}
@@ -163,6 +190,11 @@ public sealed interface PartitionResponse {
           new ArrayList<>(keys.subList(0, keyCount)),
           new ArrayList<>(values.subList(0, keyCount)),
           true);
+    }
+
+    public Page withoutValues() {
+      return new Page(
+          timestamp, observedClock, keys, Collections.nCopies(values.size(), null), hasMore);
     }
 
     /** Returns a page of at most one item: the last key, with the result for all the rows. */

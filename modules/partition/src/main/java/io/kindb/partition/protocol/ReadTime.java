@@ -63,10 +63,16 @@ public sealed interface ReadTime {
   @Since(4)
   record CloseBarrier(TransactionId id, long timestamp) implements ReadTime {}
 
-  /**
-   * Reads nothing, and ignores the fence. The response is the {@code BarrierDebt} of {@code scope}.
-   */
+  /** Only 0.5.0 sends it, before a barrier on whole partitions. The response is a debt of 0. */
   @Tag(6)
   @Since(6)
   record BarrierProbe(BarrierScope scope) implements ReadTime {}
+
+  /**
+   * As a certain {@link Snapshot}, and closes a barrier on key ranges. The response is {@code
+   * SnapshotUnavailable} unless it has lasted since its opening returned {@code token}.
+   */
+  @Tag(7)
+  @Since(7)
+  record CloseRanges(TransactionId id, long token, long timestamp) implements ReadTime {}
 }

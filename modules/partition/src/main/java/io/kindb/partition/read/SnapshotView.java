@@ -213,6 +213,24 @@ public final class SnapshotView {
     return page;
   }
 
+  /** Returns the first entries that storage holds, whatever the snapshots and pending writes. */
+  public static PartitionResponse.Page scanStoredEntries(
+      StorageReader storage, PartitionRequest.ScanEntries scan) {
+    var batch = new Batch(scan.limit(), scan.maxBytes());
+    storage.scan(scan.startKey(), scan.endKey(), scan.descending(), batch);
+    return new PartitionResponse.Page(0, 0, batch.keys, List.of(), batch.hasMore);
+  }
+
+  /** Adds {@code addedKeys} to a page of {@code scan}, which then has up to twice its limit. */
+  public static PartitionResponse.Page addEntries(
+      PartitionResponse.Page page, List<byte[]> addedKeys, PartitionRequest.ScanEntries scan) {
+    var stored = new Batch(scan.limit(), scan.maxBytes());
+    stored.keys.addAll(page.keys());
+    stored.hasMore = page.hasMore();
+    Batch merged = addEntries(stored, addedKeys, scan.descending(), 2 * scan.limit());
+    return new PartitionResponse.Page(0, 0, merged.keys, List.of(), merged.hasMore);
+  }
+
   /** Returns the first rows of {@code page} that fit or, if none does, all its keys. */
   private static PartitionResponse.Page limitPage(PartitionResponse.Page page, int maxBytes) {
     long byteCount = 0;
@@ -324,6 +342,8 @@ public final class SnapshotView {
       if (scan instanceof PartitionRequest.ScanRows) {
         collectBlockers(coveredStart, coveredEnd);
       } else if (scan.time() instanceof ReadTime.OpenBarrier) {
+        // A 0.5.0 node scans under its barrier, where a wait could deadlock.
+
         visible =
             addEntries(
                 visible,

@@ -70,6 +70,10 @@ public sealed interface Effect {
 
   /** The keys in {@code [startKey, endKey)}. */
   record KeySpan(byte[] startKey, byte[] endKey) {
+    public boolean containsKey(byte[] key) {
+      return Bytes.ORDER.compare(startKey, key) <= 0 && Bytes.ORDER.compare(key, endKey) < 0;
+    }
+
     public boolean overlaps(byte[] otherStartKey, byte[] otherEndKey) {
       return Bytes.ORDER.compare(otherStartKey, endKey) < 0
           && Bytes.ORDER.compare(startKey, otherEndKey) < 0;

@@ -4,6 +4,7 @@ import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.RequestBatch;
 import io.kindb.replication.NodePhase;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
@@ -136,6 +137,7 @@ final class SnapshotRun {
   private static boolean isRead(Object request) {
     return request instanceof ReadBatch
         || request instanceof MergedScan
+        || request instanceof RequestBatch
         || request instanceof PartitionRequest.Envelope(_, PartitionRequest.Read<?> _, _);
   }
 

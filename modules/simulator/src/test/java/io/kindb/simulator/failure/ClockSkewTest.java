@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
-import io.kindb.partition.protocol.ReadTime;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
@@ -152,13 +151,11 @@ class ClockSkewTest {
     simulation.setCallDelay(
         request -> {
           assertThat(request).isNotInstanceOf(MergedScan.class);
-          if (request instanceof ReadBatch batch) {
-            batch.items().stream()
-                .filter(item -> item.request().time() instanceof ReadTime.OpenBarrier)
-                .forEach(item -> barrierPartitionIds.add(item.partitionId()));
-            return 20;
+          if (request
+              instanceof PartitionRequest.Envelope(int id, PartitionRequest.OpenRanges _, _)) {
+            barrierPartitionIds.add(id);
           }
-          return 0;
+          return request instanceof ReadBatch ? 20 : 0;
         });
     var result = reader.execute("SELECT value FROM counters WHERE id IN (1, 2) ORDER BY id");
     SimulatedConnection writer = cluster.connect(2);

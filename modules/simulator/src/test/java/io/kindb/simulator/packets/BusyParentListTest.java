@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.MergedScan;
-import io.kindb.partition.protocol.ReadBatch;
-import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.NetworkConditions;
@@ -60,16 +59,16 @@ class BusyParentListTest {
         latenciesMillis.get(LIST_COUNT / 2),
         latenciesMillis.getLast(),
         maxRestartCount);
-    assertThat(maxRestartCount).isLessThanOrEqualTo(4);
+    assertThat(maxRestartCount).isLessThanOrEqualTo(2);
     assertThat(globalRequestCount).isZero();
   }
 
   @Test
-  void shortPauseBeforeTheBarrierDelaysAListByLittleMore() {
+  void shortPauseDuringTheBarrierDelaysAListByLittleMore() {
     startWriters(2, 4);
     simulation.addCallObserver(
         (server, _, request, _) -> {
-          if (isPauseRequested && server.getIndex() != 0 && isRoundBeforeBarrier(request)) {
+          if (isPauseRequested && server.getIndex() != 0 && opensRanges(request)) {
             isPauseRequested = false;
             server.pause();
             simulation.schedule(PAUSE_MILLIS, server::resume);
@@ -86,10 +85,8 @@ class BusyParentListTest {
     }
   }
 
-  private static boolean isRoundBeforeBarrier(Object request) {
-    return request instanceof ReadBatch batch
-        && batch.items().stream()
-            .anyMatch(item -> item.request().time() instanceof ReadTime.BarrierProbe);
+  private static boolean opensRanges(Object request) {
+    return request instanceof PartitionRequest.Envelope(_, PartitionRequest.OpenRanges _, _);
   }
 
   private void startWriters(int roundTripMillis, int writerCount) {

@@ -172,6 +172,7 @@ public final class SubtreeRemover {
     long timestamp = leadership.nextTimestamp();
     var owner = new LockOwner(cascadeId, List.of());
     leadership.pendingWrites.addRanges(ranges, timestamp, owner);
+    leadership.rangeBarriers.recordRemoval(ranges);
     ranges.forEach(range -> leadership.history.recordBulkRemoval(range, timestamp));
     Effect effect =
         new Effect.Mutate(

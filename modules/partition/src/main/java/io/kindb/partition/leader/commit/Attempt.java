@@ -5,7 +5,9 @@ import io.kindb.partition.leader.admission.SmallDeleteCheck;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,10 @@ final class Attempt {
   final Promise<Vote> vote = new Promise<>();
 
   Phase phase = Phase.WAITING;
+
+  /** The writes of the request, until the vote. */
+  List<Write> requestedWrites = List.of();
+
   SmallDeleteCheck.Result cascadeSize = SmallDeleteCheck.Result.ADMITTED;
 
   /** Null unless the attempt has its locks, and its evaluation takes several turns. */

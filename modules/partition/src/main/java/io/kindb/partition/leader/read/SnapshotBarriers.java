@@ -2,14 +2,12 @@ package io.kindb.partition.leader.read;
 
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.BarrierArbiter;
-import io.kindb.partition.protocol.BarrierScope;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,7 +68,7 @@ public final class SnapshotBarriers {
 
   private final EventLoop loop;
   private final ClockExchanger exchanger;
-  private final Map<BarrierScope, BarrierBudget> budgets = new EnumMap<>(BarrierScope.class);
+  private final BarrierBudget budget = new BarrierBudget();
   private final Map<TransactionId, Barrier> barriersById = new LinkedHashMap<>();
 
   /** The last barriers that have expired. In the watermark they would also fail older ones. */
@@ -100,9 +98,9 @@ public final class SnapshotBarriers {
   }
 
   /** Returns the {@linkplain BarrierBudget#getDebtMillis debt}, with that of the open barriers. */
-  public long computeDebtMillis(BarrierScope scope) {
-    recordDelay(scope, Long.MAX_VALUE);
-    return getBudget(scope).getDebtMillis(loop.getMonotonicMillis());
+  public long computeDebtMillis() {
+    recordDelay(Long.MAX_VALUE);
+    return budget.getDebtMillis(loop.getMonotonicMillis());
   }
 
   /**
@@ -217,7 +215,7 @@ public final class SnapshotBarriers {
         () -> {
           if (loop.getMonotonicMillis() > startMillis + FREE_EXCHANGE_MILLIS) {
             barrier.delayStartMillis = Math.min(barrier.delayStartMillis, startMillis);
-            recordDelay(barrier.request.scope(), startMillis);
+            recordDelay(startMillis);
           }
         });
   }
@@ -245,7 +243,7 @@ public final class SnapshotBarriers {
   private boolean removeBarrier(TransactionId id) {
     Barrier barrier = barriersById.get(id);
     if (barrier != null) {
-      recordDelay(barrier.request.scope(), Long.MAX_VALUE);
+      recordDelay(Long.MAX_VALUE);
       barriersById.remove(id);
       if (barrier.timeout != null) {
         barrier.timeout.cancel();
@@ -256,22 +254,15 @@ public final class SnapshotBarriers {
     return barrier != null;
   }
 
-  /**
-   * Counts the time of the open barriers of {@code scope}, and that since {@code waitStartMillis}.
-   */
-  private void recordDelay(BarrierScope scope, long waitStartMillis) {
+  /** Counts the time of the open barriers, and that since {@code waitStartMillis}. */
+  private void recordDelay(long waitStartMillis) {
     long nowMillis = loop.getMonotonicMillis();
     long startMillis = waitStartMillis;
     for (Barrier barrier : barriersById.values()) {
-      if (barrier.request.scope() == scope
-          && barrier.delayStartMillis < nowMillis - FREE_BARRIER_MILLIS) {
+      if (barrier.delayStartMillis < nowMillis - FREE_BARRIER_MILLIS) {
         startMillis = Math.min(startMillis, barrier.delayStartMillis);
       }
     }
-    getBudget(scope).recordDelay(startMillis, nowMillis);
-  }
-
-  private BarrierBudget getBudget(BarrierScope scope) {
-    return budgets.computeIfAbsent(scope, BarrierBudget::create);
+    budget.recordDelay(startMillis, nowMillis);
   }
 }
