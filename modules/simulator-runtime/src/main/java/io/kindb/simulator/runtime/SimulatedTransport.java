@@ -3,7 +3,9 @@ package io.kindb.simulator.runtime;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.runtime.core.Connection;
 import io.kindb.runtime.core.Hello;
 import io.kindb.runtime.core.Transport;
@@ -38,9 +40,17 @@ public final class SimulatedTransport implements Transport {
     return link;
   }
 
-  /** Simulated frames are never corrupted, so a malformed message is a defect in its codec. */
+  /**
+   * Simulated frames are never corrupted, so a malformed message is a defect in its codec. The
+   * exception: a removed gateway may ask for the image by address before it learns of an upgrade.
+   */
   @Override
   public void reportMalformedMessage(int sourceNodeId, RuntimeException cause) {
+    if (cause instanceof UnknownFormatException
+        && sourceNodeId == Network.NO_NODE
+        && Network.isGatewayId(process.getNetwork().getLocalNodeId())) {
+      return;
+    }
     throw new AssertionError("cannot decode a message from sourceNodeId=" + sourceNodeId, cause);
   }
 

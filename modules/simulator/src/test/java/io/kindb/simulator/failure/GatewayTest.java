@@ -151,7 +151,7 @@ class GatewayTest {
   }
 
   @Test
-  void deadGatewayOfTheOldReleaseDelaysAnUpgradeOnlyUntilItsRemoval() {
+  void silentGatewayOfTheOldReleaseDelaysAnUpgradeOnlyUntilItsRemoval() {
     int nextVersion = ClusterVersion.LATEST + 1;
     for (int index = 0; index < 3; index++) {
       cluster.stopNode(index);
@@ -163,9 +163,14 @@ class GatewayTest {
     ClusterVersion version = cluster.getMachine(0).getProcess().getClusterVersion();
     assertThat(version.getActive()).isEqualTo(ClusterVersion.LATEST);
 
-    gateway.kill();
+    Node oldNode = gateway.getNode();
+    gateway.getMachine().pause();
     simulation.runFor(REMOVAL_DEADLINE_MILLIS);
     assertThat(version.getActive()).isEqualTo(nextVersion);
+
+    cluster.setMaxClusterVersionOfNewNodes(nextVersion);
+    gateway.getMachine().resume();
+    assertThat(simulation.await(oldNode.getExit())).isEqualTo(new Node.Exit.Removed());
   }
 
   @Test
