@@ -22,9 +22,9 @@ public final class ActionTriggers {
   private static final long EPOCH_MICROS = 946_684_800_000_000L;
 
   /** A delete of rows of {@code table}, or an update of their {@code columnIds}. */
-  public record Change(TableSchema table, boolean isDelete, Set<Integer> columnIds) {
+  private record Change(TableSchema table, boolean isDelete, Set<Integer> columnIds) {
     /** Returns whether it may remove a key that {@code edge} references. */
-    public boolean mayRemoveKey(Edge edge) {
+    boolean mayRemoveKey(Edge edge) {
       return isDelete
           || (!columnIds.isEmpty()
               && !Collections.disjoint(
@@ -34,23 +34,6 @@ public final class ActionTriggers {
   }
 
   private ActionTriggers() {}
-
-  /** Throws SQLSTATE 0A000 if a cascade into {@code table} would fire a trigger too late. */
-  public static void checkDeleteTriggers(Catalog catalog, Table table) {
-    for (Trigger trigger : Trigger.selectTriggers(table, Trigger.Event.DELETE, Set.of())) {
-      if (trigger.isBefore()
-          && Routine.getRoutine(catalog, trigger.routineId()).computeAccess(catalog)
-              != Routine.Access.NONE) {
-        throw SqlException.createUnsupported(
-                "a cascade to the BEFORE DELETE trigger \"%s\", which reads or writes tables,"
-                    .formatted(trigger.name()))
-            .withField(
-                SqlException.Field.HINT,
-                "Delete the rows of \"%s\" first, or use an AFTER trigger."
-                    .formatted(table.name()));
-      }
-    }
-  }
 
   /**
    * Returns the tables with triggers that only the transaction can run, and which the actions of a
@@ -99,33 +82,6 @@ public final class ActionTriggers {
     return tableIds;
   }
 
-  /** Returns the changes that the actions of {@code root} may make, at any depth. */
-  public static List<Change> listEffects(Change root) {
-    var effects = new ArrayList<Change>();
-    var seenEffects = new HashSet<Change>();
-    for (int index = -1; index < effects.size(); index++) {
-      Change cause = index < 0 ? root : effects.get(index);
-      for (Edge edge : cause.table.getChildEdges()) {
-        Change effect = findEffect(cause, edge);
-        if (effect != null && seenEffects.add(effect)) {
-          effects.add(effect);
-        }
-      }
-    }
-    return effects;
-  }
-
-  /** Returns whether a trigger may change the constrained columns that an action has written. */
-  public static boolean mayRepairRows(Table table) {
-    return table.triggers().stream()
-        .anyMatch(
-            trigger ->
-                trigger.isEnabled()
-                    && trigger.isBefore()
-                    && trigger.events().contains(Trigger.Event.UPDATE)
-                    && !assignsUnconstrainedTimes(table, trigger, /* usesUtc= */ true));
-  }
-
   /** Returns the columns that a SET NULL step of {@code key} sets to the current time. */
   public static List<Integer> listTimestampColumnIds(Table child, ForeignKey key) {
     return Trigger.selectTriggers(child, Trigger.Event.UPDATE, Set.copyOf(key.nulledColumnIds()))
@@ -166,7 +122,7 @@ public final class ActionTriggers {
         : null;
   }
 
-  public static Stream<Trigger> streamTriggers(Change change) {
+  private static Stream<Trigger> streamTriggers(Change change) {
     return Trigger.selectTriggers(
         change.table.getTable(),
         change.isDelete ? Trigger.Event.DELETE : Trigger.Event.UPDATE,

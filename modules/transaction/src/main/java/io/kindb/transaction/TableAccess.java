@@ -91,7 +91,18 @@ public record TableAccess(
    * for a reference that blocks them.
    */
   public static SortedSet<Integer> listAffectedTableIds(Modification modification) {
-    var tableIds = new TreeSet<>(Set.of(modification.table.getId()));
+    SortedSet<Integer> tableIds = listChildTableIds(modification);
+    tableIds.add(modification.table.getId());
+    return tableIds;
+  }
+
+  /** As {@link #listAffectedTableIds} for a delete, with its own table only if that is a child. */
+  public static SortedSet<Integer> listChildTableIdsOfDelete(TableSchema table) {
+    return listChildTableIds(new Modification(Kind.DELETE, table, _ -> true));
+  }
+
+  private static SortedSet<Integer> listChildTableIds(Modification modification) {
+    var tableIds = new TreeSet<Integer>();
     var changedIds = new TreeSet<Integer>();
     addChildTables(modification.table, modification::triggersAction, changedIds);
     var pendingEdges = new ArrayDeque<>(modification.table.getChildEdges());

@@ -2,23 +2,30 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.catalog.SqlState;
-import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.testing.PostgresServer;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Triggers of cascaded rows that PostgreSQL fires before those rows' own foreign keys. */
-class CascadeTriggerOrderTest extends TwoClientTestBase {
+/** Triggers of cascaded rows that precede those rows' own foreign keys, beside PostgreSQL. */
+class CascadeTriggerOrderTest {
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+
+  private final ScriptTarget kindb = startCluster();
+  private PostgresTarget postgres;
+
   @BeforeEach
-  void createTables() {
-    cluster.waitUntilLatestVersionIsActive();
-    client.query(
+  void createTables() throws SQLException {
+    postgres = new PostgresTarget(POSTGRES.getJdbcUrl());
+    execute(
         """
         CREATE TABLE tasks (id int PRIMARY KEY, parent_id int REFERENCES tasks ON DELETE CASCADE);
         CREATE TABLE comments (task_id int);
@@ -28,14 +35,18 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
         INSERT INTO comments VALUES (2)""");
   }
 
+  @AfterEach
+  void dropDatabase() throws SQLException {
+    postgres.close();
+  }
+
   @Test
   void afterTriggerWithAnEarlyNameKeepsTheChildren() {
-    client.query(
-        "ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks ON DELETE CASCADE");
-    client.query(
+    execute("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks ON DELETE CASCADE");
+    execute(
         "CREATE TRIGGER \"Detach\" AFTER DELETE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
 
-    assertRefusedWithoutEffect("DELETE FROM tasks WHERE id = 1", "tasks", "comments");
+    assertPostgresResult("DELETE FROM tasks WHERE id = 1", "tasks", "comments");
   }
 
   @ParameterizedTest
@@ -47,15 +58,14 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
     "SET NULL, CASCADE, move_cards BEFORE",
     "SET NULL, NO ACTION, \"Move\" AFTER"
   })
-  void triggerOfARekeyedRowThatMovesItsChildrenIsRefused(
-      String boardAction, String cardAction, String trigger) {
+  void triggerOfARekeyedRowMovesItsChildren(String boardAction, String cardAction, String trigger) {
     createBoards(
         boardAction,
         cardAction,
         trigger,
         "UPDATE cards SET team_id = 3 WHERE team_id = OLD.team_id");
 
-    assertRefusedWithoutEffect("UPDATE teams SET id = 5 WHERE id = 1", "teams", "boards", "cards");
+    assertPostgresResult("UPDATE teams SET id = 5 WHERE id = 1", "teams", "boards", "cards");
   }
 
   @Test
@@ -66,81 +76,74 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
         "count_lists BEFORE",
         "NEW.size := (SELECT count(*) FROM lists); INSERT INTO cards (team_id) VALUES (NULL)");
 
-    client.query("UPDATE teams SET id = 5 WHERE id = 1");
+    execute("UPDATE teams SET id = 5 WHERE id = 1");
 
-    assertThat(client.query("SELECT size FROM boards WHERE team_id = 5"))
-        .containsExactly(List.of(1L));
-    assertThat(client.query("SELECT count(*), sum(team_id) FROM cards"))
-        .containsExactly(List.of(2L, 5L));
+    assertThat(queryValue("SELECT size FROM boards WHERE team_id = 5")).isEqualTo("1");
+    compareOutcomes("SELECT count(*), sum(team_id) FROM cards");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"teams", "owners"})
-  void beforeTriggerOfANulledAndDeletedRowThatMovesItsChildrenIsRefused(String ownerTable) {
-    client.query(
+  void beforeTriggerOfANulledAndDeletedRowMovesItsChildren(String ownerTable) {
+    execute(
         """
         CREATE TABLE teams (id int PRIMARY KEY);
         CREATE TABLE owners (id int PRIMARY KEY REFERENCES teams ON DELETE CASCADE);
         INSERT INTO teams VALUES (1); INSERT INTO owners VALUES (1)""");
-    client.query("ALTER TABLE tasks ADD team_id int DEFAULT 1 REFERENCES teams ON DELETE SET NULL");
-    client.query(
+    execute("ALTER TABLE tasks ADD team_id int DEFAULT 1 REFERENCES teams ON DELETE SET NULL");
+    execute(
         "ALTER TABLE tasks ADD owner_id int DEFAULT 1 REFERENCES %s ON DELETE CASCADE"
             .formatted(ownerTable));
-    client.query(
-        "ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks ON DELETE CASCADE");
-    client.query(
-        "CREATE TRIGGER detach BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
+    execute("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks ON DELETE CASCADE");
+    execute("CREATE TRIGGER detach BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
 
-    assertRefusedWithoutEffect("DELETE FROM teams", "teams", "tasks", "comments");
+    assertPostgresResult("DELETE FROM teams", "teams", "tasks", "comments");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"DELETE FROM owners", "INSERT INTO tasks VALUES (1)"})
-  void earlyTriggerThatReachesADescendantThroughAKeyIsRefused(String body) {
-    client.query("CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1)");
-    client.query("ALTER TABLE tasks ADD owner_id int DEFAULT 1 REFERENCES owners");
+  void earlyTriggerReachesADescendantThroughAKey(String body) {
+    execute("CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1)");
+    execute("ALTER TABLE tasks ADD owner_id int DEFAULT 1 REFERENCES owners");
     createProjectTrigger(body);
 
-    assertRefusedWithoutEffect("DELETE FROM teams", "owners", "tasks");
+    assertPostgresResult("DELETE FROM teams", "owners", "tasks");
   }
 
   @Test
   void beforeTriggerOfTheDeletedTableGivesNoViolation() {
-    client.query("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks");
-    client.query(
-        "CREATE TRIGGER detach BEFORE DELETE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
+    execute("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks");
+    execute("CREATE TRIGGER detach BEFORE DELETE ON tasks FOR EACH ROW EXECUTE FUNCTION detach()");
 
-    assertRefusedWithoutEffect("DELETE FROM tasks WHERE id = 1", "tasks", "comments");
+    assertPostgresResult("DELETE FROM tasks WHERE id = 1", "tasks", "comments");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"detach BEFORE", "\"Detach\" AFTER"})
-  void triggerThatRemovesReferencesToADescendantIsRefused(String trigger) {
+  void triggerRemovesReferencesToADescendant(String trigger) {
     createProjects();
-    client.query("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks");
-    client.query(
+    execute("ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks");
+    execute(
         "CREATE TRIGGER %s DELETE ON projects FOR EACH ROW EXECUTE FUNCTION detach()"
             .formatted(trigger));
 
-    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    assertPostgresResult("DELETE FROM teams", "teams", "projects", "tasks", "comments");
   }
 
   @Test
   void earlyTriggerThatUsesOnlyAParentRuns() {
     createProjects();
-    client.query(
+    execute(
         """
         CREATE FUNCTION count_projects() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           UPDATE teams SET size = size - 1 WHERE id = OLD.team_id; RETURN OLD; END $$;
         CREATE TRIGGER "Count" AFTER DELETE ON projects FOR EACH ROW EXECUTE FUNCTION count_projects();
         ALTER TABLE comments ADD FOREIGN KEY (task_id) REFERENCES tasks""");
-    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
-        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    assertThat(compareOutcomes("DELETE FROM teams")).isEqualTo(new Outcome.Failure("23503"));
 
-    client.query("DELETE FROM comments; DELETE FROM teams");
+    execute("DELETE FROM comments; DELETE FROM teams");
 
-    assertThat(client.query("SELECT count(*) FROM tasks")).containsExactly(List.of(0L));
+    assertThat(queryValue("SELECT count(*) FROM tasks")).isEqualTo("0");
   }
 
   @ParameterizedTest
@@ -154,9 +157,9 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
   void earlyTriggerThatRunsNoStatementOnADescendantRuns(String body) {
     createProjectTrigger(body);
 
-    client.query("DELETE FROM teams");
+    execute("DELETE FROM teams");
 
-    assertThat(client.query("SELECT sum(id) FROM audit")).containsExactly(List.of(2L));
+    assertThat(queryValue("SELECT sum(id) FROM audit")).isEqualTo("2");
   }
 
   @ParameterizedTest
@@ -166,57 +169,49 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
         "BEGIN PERFORM count_tasks(); EXCEPTION WHEN OTHERS THEN NULL; END",
         "IF count_tasks() = 0 THEN RAISE 'no tasks'; END IF"
       })
-  void earlyTriggerThatReachesADescendantIndirectlyIsRefused(String body) {
-    client.query(
+  void earlyTriggerReachesADescendantIndirectly(String body) {
+    execute(
         "CREATE FUNCTION count_tasks() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM tasks'");
     createProjectTrigger(body);
 
-    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    assertPostgresResult("DELETE FROM teams", "teams", "projects", "tasks", "comments");
   }
 
   @Test
   void earlyCounterOnAParentKeepsTheOrderOfADeletesTriggers() {
     createProjectTrigger("UPDATE teams SET size = size - 1");
-    client.query(
+    execute(
         """
         CREATE FUNCTION record_size() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           INSERT INTO audit SELECT size FROM teams; RETURN OLD; END $$;
         CREATE TRIGGER record_size AFTER DELETE ON projects FOR EACH ROW EXECUTE FUNCTION record_size();
         INSERT INTO projects VALUES (3, 1); UPDATE teams SET size = 2""");
 
-    client.query("DELETE FROM projects");
+    execute("DELETE FROM projects");
 
-    assertThat(client.query("SELECT sum(id) FROM audit")).containsExactly(List.of(1L));
+    assertThat(queryValue("SELECT sum(id) FROM audit")).isEqualTo("1");
   }
 
   @ParameterizedTest
   @CsvSource({"owners, projects, 20", "projects, owners, 0"})
-  void parentWithTheOlderForeignKeyActsFirst(String olderTable, String newerTable, long expected) {
+  void parentWithTheOlderForeignKeyActsFirst(
+      String olderTable, String newerTable, String expected) {
     createDiamond(olderTable, newerTable, "");
 
-    client.query("DELETE FROM teams");
+    execute("DELETE FROM teams");
 
-    assertThat(client.query("SELECT count(*) FROM history")).containsExactly(List.of(expected));
+    assertThat(queryValue("SELECT count(*) FROM history")).isEqualTo(expected);
   }
 
   @Test
-  void referenceThatALateTriggerAddsToItsDeletedRowGivesNoViolation() {
-    createDiamond("owners", "projects", "REFERENCES tasks ON DELETE CASCADE");
-
-    assertRefusedWithoutEffect("DELETE FROM teams", "teams", "tasks", "history");
-  }
-
-  @Test
-  @ExpectedFailure("the BEFORE triggers of an action's rows follow all actions")
   void beforeTriggerOfANulledAndDeletedRowAddsAReferenceToIt() {
     createDiamond("owners", "projects", "REFERENCES tasks ON DELETE CASCADE");
 
-    assertThat(client.awaitResult("DELETE FROM teams").getSqlState()).isNull();
+    execute("DELETE FROM teams");
+    compareOutcomes("SELECT count(*), count(task_id) FROM history");
   }
 
   @Test
-  @ExpectedFailure("the BEFORE triggers of an action's rows follow all actions")
   void beforeTriggerOfARekeyedRowReadsItsOldVersion() {
     createBoards(
         "CASCADE",
@@ -224,62 +219,58 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
         "count_boards BEFORE",
         "NEW.size := (SELECT count(*) FROM boards WHERE team_id = OLD.team_id)");
 
-    client.query("UPDATE teams SET id = 5 WHERE id = 1");
+    execute("UPDATE teams SET id = 5 WHERE id = 1");
 
-    assertThat(client.query("SELECT size FROM boards WHERE team_id = 5"))
-        .containsExactly(List.of(1L));
+    assertThat(queryValue("SELECT size FROM boards WHERE team_id = 5")).isEqualTo("1");
   }
 
   @Test
-  @ExpectedFailure("the actions of a table's rows all have the rank of its oldest foreign key")
   void parentThatOnlyANewerForeignKeyReachesActsLast() {
     createDiamond("owners", "projects", "");
-    client.query("ALTER TABLE owners ADD guest_team_id int REFERENCES teams ON DELETE CASCADE");
-    client.query("UPDATE owners SET team_id = NULL, guest_team_id = 1 WHERE id > 5");
+    execute("ALTER TABLE owners ADD guest_team_id int REFERENCES teams ON DELETE CASCADE");
+    execute("UPDATE owners SET team_id = NULL, guest_team_id = 1 WHERE id > 5");
 
-    client.query("DELETE FROM teams");
+    execute("DELETE FROM teams");
 
-    assertThat(client.query("SELECT count(*) FROM history")).containsExactly(List.of(5L));
+    assertThat(queryValue("SELECT count(*) FROM history")).isEqualTo("5");
   }
 
   @Test
-  @ExpectedFailure("the triggers of an action's rows follow all actions")
-  void deferredReferenceThatALateTriggerAddsToItsDeletedRowGivesNoViolation() {
+  void deferredReferenceThatATriggerAddsToItsDeletedRowGivesNoViolation() {
     createDiamond(
         "owners", "projects", "REFERENCES tasks ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED");
 
-    assertThat(client.awaitResult("DELETE FROM teams").getSqlState())
-        .isNotEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    execute("DELETE FROM teams");
+    compareOutcomes("SELECT count(*), count(task_id) FROM history");
   }
 
   @Test
-  @ExpectedFailure("the BEFORE triggers of an action's rows follow all actions")
-  void handlerOfALateTriggerCatchesNoViolationOfItsDeletedRow() {
+  void handlerOfATriggerCatchesNoViolationOfItsDeletedRow() {
     createDiamond("owners", "projects", "REFERENCES tasks ON DELETE SET NULL");
-    client.query(
+    execute(
         """
         CREATE OR REPLACE FUNCTION add_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           INSERT INTO history (task_id) VALUES (NEW.id); RETURN NEW;
           EXCEPTION WHEN foreign_key_violation THEN RETURN NEW; END $$""");
 
-    client.query("DELETE FROM teams");
+    execute("DELETE FROM teams");
 
-    assertThat(client.query("SELECT count(*) FROM history")).containsExactly(List.of(20L));
+    assertThat(queryValue("SELECT count(*) FROM history")).isEqualTo("20");
   }
 
   /** A delete of the team reaches each task through a SET NULL and a CASCADE of the same depth. */
   private void createDiamond(String olderTable, String newerTable, String historyConstraint) {
-    client.query("CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1)");
+    execute("CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1)");
     for (String table : List.of(olderTable, newerTable)) {
-      client.query(
+      execute(
           "CREATE TABLE %s (id int PRIMARY KEY, team_id int REFERENCES teams ON DELETE CASCADE)"
               .formatted(table));
-      client.query("INSERT INTO %s SELECT generate_series(1, 20), 1".formatted(table));
+      execute("INSERT INTO %s SELECT generate_series(1, 20), 1".formatted(table));
     }
-    client.query("ALTER TABLE tasks ADD project_id int REFERENCES projects ON DELETE CASCADE");
-    client.query("ALTER TABLE tasks ADD owner_id int REFERENCES owners ON DELETE SET NULL");
-    client.query("INSERT INTO tasks SELECT 10 + n, NULL, n, 21 - n FROM generate_series(1, 20) n");
-    client.query(
+    execute("ALTER TABLE tasks ADD project_id int REFERENCES projects ON DELETE CASCADE");
+    execute("ALTER TABLE tasks ADD owner_id int REFERENCES owners ON DELETE SET NULL");
+    execute("INSERT INTO tasks SELECT 10 + n, NULL, n, 21 - n FROM generate_series(1, 20) n");
+    execute(
         """
         CREATE TABLE history (id serial PRIMARY KEY, task_id int %s);
         CREATE FUNCTION add_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -288,23 +279,37 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
             .formatted(historyConstraint));
   }
 
-  private void assertRefusedWithoutEffect(String statement, String... tableNames) {
-    List<?> expected = readTables(tableNames);
-
-    assertThat(client.awaitResult(statement).getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
-
-    assertThat(readTables(tableNames)).isEqualTo(expected);
+  /** Runs {@code sql} on both systems, and returns their equal outcome. */
+  private Outcome compareOutcomes(String sql) {
+    Outcome expected = postgres.execute("", sql, "");
+    assertThat(kindb.execute("", sql, "")).as(sql).isEqualTo(expected);
+    return expected;
   }
 
-  private List<?> readTables(String... tableNames) {
-    return Stream.of(tableNames)
-        .map(name -> client.query("TABLE " + name + " ORDER BY 1"))
-        .toList();
+  /** Runs {@code sql}, which must succeed, on both systems. */
+  private void execute(String sql) {
+    for (ScriptTarget target : List.of(postgres, kindb)) {
+      assertThat(target.execute("", sql, "")).as(sql).isNotInstanceOf(Outcome.Failure.class);
+    }
+  }
+
+  private String queryValue(String sql) {
+    return ((Outcome.Rows) compareOutcomes(sql)).rows().getFirst().getFirst();
+  }
+
+  private void assertPostgresResult(String statement, String... tableNames) {
+    compareOutcomes(statement);
+    Stream.of(tableNames).forEach(name -> compareOutcomes("TABLE " + name + " ORDER BY 1"));
+  }
+
+  private static ScriptTarget startCluster() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, 8);
+    cluster.waitUntilLatestVersionIsActive();
+    return new SimulatedTarget(cluster, SimulatedTarget.Protocol.SIMPLE);
   }
 
   private void createBoards(String boardAction, String cardAction, String trigger, String body) {
-    client.query(
+    execute(
         """
         CREATE TABLE teams (id int PRIMARY KEY);
         CREATE TABLE boards (id int PRIMARY KEY, size int,
@@ -314,7 +319,7 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
         CREATE FUNCTION change_board() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
         CREATE TRIGGER %s UPDATE ON boards FOR EACH ROW EXECUTE FUNCTION change_board()"""
             .formatted(boardAction, cardAction, body, trigger));
-    client.query(
+    execute(
         """
         INSERT INTO teams VALUES (1), (3); INSERT INTO boards VALUES (1, 0, 1), (3, 0, 3);
         INSERT INTO cards (team_id) VALUES (1); INSERT INTO lists VALUES (1)""");
@@ -322,7 +327,7 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
 
   private void createProjectTrigger(String body) {
     createProjects();
-    client.query(
+    execute(
         """
         CREATE TABLE audit (id int);
         CREATE FUNCTION audit_project() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN OLD; END $$;
@@ -331,12 +336,12 @@ class CascadeTriggerOrderTest extends TwoClientTestBase {
   }
 
   private void createProjects() {
-    client.query(
+    execute(
         """
         CREATE TABLE teams (id int PRIMARY KEY, size int);
         CREATE TABLE projects (id int PRIMARY KEY, team_id int REFERENCES teams ON DELETE CASCADE);
         INSERT INTO teams VALUES (1, 1); INSERT INTO projects VALUES (2, 1)""");
-    client.query("ALTER TABLE tasks ADD project_id int REFERENCES projects ON DELETE CASCADE");
-    client.query("UPDATE tasks SET project_id = 2");
+    execute("ALTER TABLE tasks ADD project_id int REFERENCES projects ON DELETE CASCADE");
+    execute("UPDATE tasks SET project_id = 2");
   }
 }

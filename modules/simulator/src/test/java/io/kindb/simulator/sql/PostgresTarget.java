@@ -23,6 +23,7 @@ final class PostgresTarget implements ScriptTarget, AutoCloseable {
   private final String databaseName =
       "kindb_script_" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
   private final Map<String, Connection> connections = new TreeMap<>();
+  private String lastErrorMessage = "";
 
   /** {@code serverUrl} is a JDBC URL whose user may create databases. */
   PostgresTarget(String serverUrl) throws SQLException {
@@ -45,10 +46,15 @@ final class PostgresTarget implements ScriptTarget, AutoCloseable {
           ? executeCopy(connection, sql, copyData)
           : executeStatement(connection, sql);
     } catch (SQLException exception) {
+      lastErrorMessage = String.valueOf(exception.getMessage());
       return new Outcome.Failure(exception.getSQLState());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  String getLastErrorMessage() {
+    return lastErrorMessage;
   }
 
   private Connection getConnection(String name) throws SQLException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,12 +96,13 @@ class TriggerNameOrderTest extends TwoClientTestBase {
     assertThat(client.query("SELECT project_id FROM tasks")).containsExactly(List.of(3L));
   }
 
-  @Test
-  void rowsThatTakeEachOthersKeysAreRefused() {
+  @ParameterizedTest
+  @CsvSource({"id - 1, 0 1 2", "id + 1, 2 3 4", "4 - id, 3 2 1"})
+  void childrenFollowRowsThatTakeEachOthersKeys(String newId, String expected) {
     createTaskCounts();
-
-    assertThat(client.awaitResult("UPDATE projects SET id = id - 1").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    client.query("UPDATE projects SET id = " + newId);
+    assertThat(client.query("SELECT string_agg(project_id::text, ' ' ORDER BY id) FROM tasks"))
+        .containsExactly(List.of(expected));
   }
 
   @Test
@@ -113,12 +113,11 @@ class TriggerNameOrderTest extends TwoClientTestBase {
         CREATE TABLE links (task_id int REFERENCES tasks, project_id int REFERENCES projects ON DELETE CASCADE);
         INSERT INTO links VALUES (1, 2), (2, 1)""");
 
-    assertThat(client.awaitResult("DELETE FROM projects").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    client.query("DELETE FROM projects");
+    assertThat(countRows("links")).isZero();
   }
 
   @Test
-  @ExpectedFailure("without a later trigger, the checks of all rows follow the last early one")
   void earlyTriggerCannotRepairTheMissingParentOfAnEarlierRow() {
     createTaskCounts();
     client.query(

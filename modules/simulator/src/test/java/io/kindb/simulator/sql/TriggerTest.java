@@ -245,7 +245,7 @@ class TriggerTest extends TwoClientTestBase {
   }
 
   @Test
-  void triggerCannotRescueARowFromALaterAction() {
+  void triggerRescuesARowFromALaterAction() {
     client.query(
         """
     CREATE TABLE notes (id int PRIMARY KEY, author_id int REFERENCES users ON DELETE SET NULL, task_id bigint REFERENCES tasks ON DELETE CASCADE);
@@ -254,9 +254,9 @@ class TriggerTest extends TwoClientTestBase {
     client.query(
         "INSERT INTO tasks (id, owner_id) VALUES (1, 1); INSERT INTO notes VALUES (1, 1, 1)");
 
-    assertThat(client.awaitResult("DELETE FROM users WHERE id = 1").getSqlState())
-        .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
-    assertThat(countRows("notes WHERE author_id = 1")).isOne();
+    client.query("DELETE FROM users WHERE id = 1");
+    assertThat(countRows("tasks WHERE id = 1")).isZero();
+    assertThat(countRows("notes WHERE author_id IS NULL AND task_id IS NULL")).isOne();
   }
 
   @Test

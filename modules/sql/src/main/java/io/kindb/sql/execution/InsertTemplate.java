@@ -53,6 +53,10 @@ public record InsertTemplate(
     return frame.<@Nullable Object[]>evaluateOnce(row -> frame.evaluateAll(immediateValues, row));
   }
 
+  public boolean hasSequenceValue(int columnId) {
+    return isSlotValue(values.get(columnId));
+  }
+
   /**
    * Returns the operator that inserts results of {@link #computeRow}. The table's definition must
    * be the same in {@code schema}.

@@ -6,11 +6,9 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,25 +65,22 @@ public interface RoutineRunner {
   Promise<Optional<Firing>> fireTrigger(Frame frame, Firing firing, Trigger trigger);
 
   /**
-   * Runs {@code firings}, which fires AFTER triggers one at a time. Their inserts may be written
+   * Runs {@code firings}, which fires triggers one at a time. Their inserts may be written
    * together, at the latest before the result.
    */
   Promise<Unit> runWithInsertBatch(Frame frame, Supplier<Promise<Unit>> firings);
 
   /**
-   * Runs {@code call}, which fires one trigger. {@code observer} gets the id of each table whose
-   * stored rows a statement of that trigger may use, also in nested calls.
+   * Writes the batched inserts if an action on {@code table}, or the foreign keys of one of its
+   * rows, can depend on them.
    */
-  <T> Promise<T> runWithTableObserver(IntConsumer observer, Supplier<Promise<T>> call);
+  Promise<Unit> writeBatchedRows(TableSchema table);
 
-  /** Yields whether the WHEN condition of {@code trigger}, which must have one, holds now. */
+  /** Yields whether {@code trigger} has no WHEN condition, or one that holds now. */
   Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger);
 
   /** Leaves the deferred triggers of {@code firing} to the commit, and returns the others. */
   List<Trigger> deferTriggers(Frame frame, Firing firing);
-
-  /** Returns the session's current settings, for a nested statement. */
-  StatementSettings createStatementSettings();
 
   /** Binds the constraints of a table that the plan does not name. */
   RowConstraints bindConstraints(Frame frame, TableSchema table);

@@ -12,6 +12,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
 import io.kindb.sql.role.Privileges;
+import io.kindb.transaction.ForeignKeyEvents;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -22,9 +23,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of one operator one at a time, with their triggers. */
+/** Writes the rows of one operator or referential action one at a time, with their triggers. */
 final class RowTriggers {
   private final Frame frame;
   private final TableSchema table;
@@ -35,7 +37,7 @@ final class RowTriggers {
   /** The referenced columns that an update has changed so far. */
   private final Set<Integer> changedKeyColumnIds = new HashSet<>();
 
-  private RowTriggers(Frame frame, TableSchema table, Set<Integer> assignedColumnIds) {
+  RowTriggers(Frame frame, TableSchema table, Set<Integer> assignedColumnIds) {
     this.frame = frame;
     this.table = table;
     routines = frame.getExecution().getRoutines();
@@ -84,14 +86,10 @@ final class RowTriggers {
       return null;
     }
     var triggers = new RowTriggers(frame, table, Set.of());
-    Set<Integer> triggeredTableIds =
-        ActionTriggers.listTriggeredTableIds(
-            frame.getCatalog(),
-            table,
-            null,
-            frame.getTimeZone().normalized().equals(ZoneOffset.UTC));
-    triggers.routines.watchActions(
-        new ActionTriggers.Change(table, /* isDelete= */ true, Set.of()), triggeredTableIds);
+    boolean usesUtc = frame.getTimeZone().normalized().equals(ZoneOffset.UTC);
+    if (!ActionTriggers.listTriggeredTableIds(frame.getCatalog(), table, null, usesUtc).isEmpty()) {
+      triggers.routines.getQueue().recordTriggeredActions();
+    }
     return triggers.getTriggers(Trigger.Event.DELETE).isEmpty() ? null : triggers;
   }
 
@@ -141,7 +139,7 @@ final class RowTriggers {
 
   /** Must follow the insert of a result of {@link #prepareInsert}. */
   Promise<Unit> recordInsert(@Nullable Object[] values) {
-    return routines.queueAfter(createFiring(Trigger.Event.INSERT, null, values));
+    return queueAfter(createFiring(Trigger.Event.INSERT, null, values));
   }
 
   Promise<Optional<@Nullable Object[]>> insertRow(
@@ -157,9 +155,13 @@ final class RowTriggers {
   /** Yields the validated update after its BEFORE triggers, unless one skips the row. */
   Promise<Optional<Firing>> prepareUpdate(
       RowConstraints constraints, Row row, @Nullable Object[] values) {
+    return prepareUpdate(constraints, row, values, constraints.assignedColumnIds());
+  }
+
+  private Promise<Optional<Firing>> prepareUpdate(
+      RowConstraints constraints, Row row, @Nullable Object[] values, Set<Integer> columnIds) {
     Firing firing =
-        createFiring(Trigger.Event.UPDATE, row.values(), values)
-            .withResult(values, constraints.assignedColumnIds());
+        createFiring(Trigger.Event.UPDATE, row.values(), values).withResult(values, columnIds);
     return routines.fireBefore(firing).then(result -> validateRow(constraints, values, result));
   }
 
@@ -173,7 +175,7 @@ final class RowTriggers {
               frame
                   .getRowWrites()
                   .updateRow(table, row, result.getValues(), result.assignedColumnIds());
-              return routines.queueAfter(result);
+              return queueAfter(result);
             })
         .map(result -> result.map(Firing::getValues));
   }
@@ -185,9 +187,45 @@ final class RowTriggers {
             routines.fireBefore(firing),
             _ -> {
               frame.getRowWrites().deleteRow(table, row);
-              return routines.queueAfter(firing);
+              return queueAfter(firing);
             })
         .map(Optional::isPresent);
+  }
+
+  /** Applies {@code action} to its {@code row}, unless a trigger skips that. */
+  Promise<Unit> applyAction(
+      ForeignKeyEvents.Action action, Row row, Supplier<RowConstraints> constraints) {
+    action.checkUnchanged(row);
+    Promise<Optional<Firing>> prepared =
+        action.deletesRows()
+            ? routines.fireBefore(createFiring(Trigger.Event.DELETE, row.values(), null))
+            : prepareUpdate(
+                constraints.get(), row, action.computeValues(row), action.getAssignedColumnIds());
+    return writeIfPresent(
+            prepared,
+            firing ->
+                routines
+                    .getQueue()
+                    .prepareActionWrite(table)
+                    .then(
+                        _ -> {
+                          if (action.deletesRows()) {
+                            action.deleteRow(row);
+                          } else {
+                            action.updateRow(row, firing.getValues(), firing.assignedColumnIds());
+                          }
+                          return queueAfter(firing);
+                        }))
+        .map(_ -> Unit.VALUE);
+  }
+
+  private Promise<Unit> queueAfter(Firing firing) {
+    for (Trigger trigger : firing.triggers()) {
+      if (!trigger.isBefore()) {
+        return routines.getQueue().addFiring(firing);
+      }
+    }
+    return Promise.done();
   }
 
   private static <T> Promise<Optional<T>> writeIfPresent(
@@ -213,11 +251,11 @@ final class RowTriggers {
     for (Edge edge : table.getChildEdges()) {
       for (int columnId : edge.getForeignKey().parentColumnIds()) {
         if (!Objects.deepEquals(oldValues[columnId], newValues[columnId])
-            && changedKeyColumnIds.add(columnId)) {
-          routines.watchActions(
-              new ActionTriggers.Change(table, /* isDelete= */ false, Set.of(columnId)),
-              ActionTriggers.listTriggeredTableIds(
-                  frame.getCatalog(), table, Set.of(columnId), false));
+            && changedKeyColumnIds.add(columnId)
+            && !ActionTriggers.listTriggeredTableIds(
+                    frame.getCatalog(), table, Set.of(columnId), false)
+                .isEmpty()) {
+          routines.getQueue().recordTriggeredActions();
         }
       }
     }

@@ -210,6 +210,11 @@ public final class StatementExecution {
     return routines == null ? Promise.done() : routines.finishWrites();
   }
 
+  /** Returns null unless the statement's triggers may have events that follow its writes. */
+  public @Nullable TriggerQueue findTriggerQueue() {
+    return routines == null ? null : routines.findQueue();
+  }
+
   ExecutionServices getServices() {
     return services;
   }

@@ -10,10 +10,12 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.InsertTemplate;
+import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.StatementExecution;
+import io.kindb.sql.execution.TriggerQueue;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.routine.EmbeddedStatement;
@@ -23,6 +25,7 @@ import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.TableAccess;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,7 +63,7 @@ final class FunctionHost extends RoutineHost {
     this.effects = effects;
   }
 
-  /** Lets this call of {@code routine}, an AFTER trigger, add its inserts to {@code batch}. */
+  /** Lets this call of {@code routine}, a trigger, add its inserts to {@code batch}. */
   void joinBatch(InsertBatch batch, Routine routine) {
     membership = new BatchMembership(batch, routine);
   }
@@ -108,7 +111,16 @@ final class FunctionHost extends RoutineHost {
       throw SqlException.createUnsupported(
           "a write that a non-volatile function reaches through EXECUTE");
     }
-    return caller.observeTableUse(plan, () -> runOrBatchPlan(statement, variables, bound, request));
+    TriggerQueue queue = frame.getExecution().findTriggerQueue();
+    if (queue == null || !queue.hasPostponedEvents()) {
+      return runOrBatchPlan(statement, variables, bound, request);
+    }
+    return queue
+        .prepareStatement(
+            plan.describeAccess(),
+            Modifications.findInsertTarget(plan.root()),
+            plan.routines() == null ? RoutineEffects.NONE : plan.routines().effects())
+        .then(_ -> runOrBatchPlan(statement, variables, bound, request));
   }
 
   private Promise<Result> runOrBatchPlan(
@@ -188,10 +200,17 @@ final class FunctionHost extends RoutineHost {
   /** Only a function that may write needs more than its settings restored. */
   @Override
   public Promise<NestedStatements.Savepoint> createSavepoint() {
+    TriggerQueue queue = frame.getExecution().findTriggerQueue();
+    return queue == null || !queue.hasPostponedEvents()
+        ? openSavepoint()
+        : queue.prepareStatement(TableAccess.NONE, null, effects).then(_ -> openSavepoint());
+  }
+
+  private Promise<NestedStatements.Savepoint> openSavepoint() {
     BatchMembership member = membership;
     if (member != null) {
       membership = null;
-      return member.batch.writeRows().then(_ -> createSavepoint());
+      return member.batch.writeRows().then(_ -> openSavepoint());
     }
     SessionSettings.State settings = session.state.getSettings().getState();
     NestedStatements nested = frame.getRowAccess().findNestedStatements();

@@ -1,10 +1,16 @@
 package io.kindb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -20,17 +26,20 @@ import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the rows that successive AFTER triggers insert with one {@link InsertTemplate}, and
- * writes them as one nested statement. They then share their round trips.
+ * Collects the rows that successive triggers insert with one {@link InsertTemplate}, and writes
+ * them as one nested statement. They then share their round trips.
  *
  * <p>Invariant: the rows are written before any other statement that uses a table, a sequence or a
- * function, before a SET or a savepoint, and before the triggering statement ends.
+ * function, before a SET or a savepoint, before a foreign-key event that {@linkplain #concernsTable
+ * concerns} them, and before the triggering statement ends.
  */
 final class InsertBatch {
   private static final int MAX_ROW_COUNT = 1024;
@@ -48,6 +57,9 @@ final class InsertBatch {
   private @Nullable Source source;
   private List<@Nullable Object[]> pendingRows = new ArrayList<>();
   private long pendingBytes;
+
+  /** The tables that one of {@link #pendingRows} references. */
+  private final Set<Integer> referencedTableIds = new HashSet<>(0);
 
   InsertBatch(RoutineCalls caller, Frame frame) {
     this.caller = caller;
@@ -87,10 +99,47 @@ final class InsertBatch {
 
   Promise<Unit> addRow(@Nullable Object[] row) {
     pendingRows.add(row);
+    InsertTemplate template = requireNonNull(source).template;
+    for (Edge edge : template.constraints().table().getParentEdges()) {
+      if (edge.getForeignKey().childColumnIds().stream()
+          .allMatch(columnId -> row[columnId] != null || template.hasSequenceValue(columnId))) {
+        referencedTableIds.add(edge.getParent().getId());
+      }
+    }
     pendingBytes += HeapSizes.estimateRowBytes(row);
     return pendingRows.size() < MAX_ROW_COUNT && pendingBytes < MAX_BYTES
         ? Promise.done()
         : writeRows();
+  }
+
+  /**
+   * Returns whether a pending row references {@code table}, may be a parent of its rows, or may
+   * conflict with one of them.
+   */
+  boolean concernsTable(TableSchema table) {
+    if (source == null || pendingRows.isEmpty()) {
+      return false;
+    }
+    int targetId = source.template.constraints().table().getId();
+    return referencedTableIds.contains(table.getId())
+        || (table.getId() == targetId && hasKeyWithoutDefault(table))
+        || table.getParentEdges().stream().anyMatch(edge -> edge.getParent().getId() == targetId);
+  }
+
+  private static boolean hasKeyWithoutDefault(TableSchema table) {
+    List<Column> columns = table.getTable().columns();
+    return Stream.concat(
+            Stream.of(table.getTable().primaryKeyColumnIds()),
+            table.getIndexes().stream()
+                .filter(IndexSchema::isUnique)
+                .map(index -> index.getIndex().columnIds()))
+        .anyMatch(key -> key.stream().map(columns::get).allMatch(InsertBatch::lacksDefault));
+  }
+
+  private static boolean lacksDefault(Column column) {
+    return !column.hidden()
+        && column.identity() == Column.Identity.NONE
+        && column.findEffectiveDefault() == null;
   }
 
   /** Fails with the error of a pending row, which has occurred first, or with {@code failure}. */
@@ -108,6 +157,7 @@ final class InsertBatch {
     List<@Nullable Object[]> rows = pendingRows;
     pendingRows = new ArrayList<>();
     pendingBytes = 0;
+    referencedTableIds.clear();
     return (rows.size() == 1 ? insertRows(written, rows) : insertTogether(written, rows))
         .recover(
             failure ->

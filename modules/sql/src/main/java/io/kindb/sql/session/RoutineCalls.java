@@ -3,9 +3,7 @@ package io.kindb.sql.session;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.catalog.Column;
 import io.kindb.catalog.HeapSizes;
-import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -15,7 +13,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.Frame;
-import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.RoutineRunner;
@@ -23,16 +20,12 @@ import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
-import io.kindb.sql.routine.StatementHost.Result;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.StatementSettings;
-import io.kindb.transaction.TableAccess;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the functions and triggers of one plan. Each call has a {@link FunctionHost}. */
@@ -58,9 +51,6 @@ final class RoutineCalls implements RoutineRunner {
 
   /** Not null during {@link #runWithInsertBatch}. */
   private @Nullable InsertBatch insertBatch;
-
-  /** Not null during {@link #runWithTableObserver}, also in the runners of nested plans. */
-  private @Nullable IntConsumer tableObserver;
 
   /** Creates the runner of an outermost plan. */
   RoutineCalls(SessionRoutines session, Cancellation cancellation, Plan plan) {
@@ -88,7 +78,7 @@ final class RoutineCalls implements RoutineRunner {
     cancellation = caller.cancellation;
     depth = caller.depth + 1;
     allowsWrites = caller.allowsWrites;
-    tableObserver = caller.tableObserver;
+
     this.use = use;
     allowsConcurrentCalls =
         caller.allowsConcurrentCalls && !frame.getExecution().hasConcurrentRows();
@@ -99,8 +89,7 @@ final class RoutineCalls implements RoutineRunner {
     return use;
   }
 
-  @Override
-  public StatementSettings createStatementSettings() {
+  StatementSettings createStatementSettings() {
     return session.state.createStatementSettings(cancellation);
   }
 
@@ -149,56 +138,17 @@ final class RoutineCalls implements RoutineRunner {
   }
 
   @Override
-  public <T> Promise<T> runWithTableObserver(IntConsumer observer, Supplier<Promise<T>> call) {
-    IntConsumer enclosing = tableObserver;
-    tableObserver = enclosing == null ? observer : enclosing.andThen(observer);
-    return Promise.start(call).andFinally(() -> tableObserver = enclosing);
-  }
-
-  /**
-   * Runs {@code statement}, which executes {@code plan} for a call. Reports the tables that it
-   * names and, if it has changed rows, those that its foreign keys reach.
-   */
-  Promise<Result> observeTableUse(Plan plan, Supplier<Promise<Result>> statement) {
-    IntConsumer observer = tableObserver;
-    if (observer == null) {
-      return statement.get();
-    }
-    boolean readsRows = plan.describeAccess().reads() != TableAccess.Reads.NONE;
-    plan.tables().stream()
-        .filter(table -> readsRows || hasKeyWithoutDefault(table))
-        .forEach(table -> observer.accept(table.getId()));
-    TableAccess.Modification modification = Modifications.findModification(plan.root());
-    return statement
-        .get()
-        .map(
-            result -> {
-              if (modification != null && result.rowCount() > 0) {
-                TableAccess.listAffectedTableIds(modification).forEach(observer::accept);
-              }
-              return result;
-            });
-  }
-
-  /** An insert of independent values observes the stored rows only through such a unique key. */
-  private static boolean hasKeyWithoutDefault(TableSchema table) {
-    List<Column> columns = table.getTable().columns();
-    return Stream.concat(
-            Stream.of(table.getTable().primaryKeyColumnIds()),
-            table.getIndexes().stream()
-                .filter(IndexSchema::isUnique)
-                .map(index -> index.getIndex().columnIds()))
-        .anyMatch(key -> key.stream().map(columns::get).allMatch(RoutineCalls::lacksDefault));
-  }
-
-  private static boolean lacksDefault(Column column) {
-    return !column.hidden()
-        && column.identity() == Column.Identity.NONE
-        && column.findEffectiveDefault() == null;
+  public Promise<Unit> writeBatchedRows(TableSchema table) {
+    return insertBatch != null && insertBatch.concernsTable(table)
+        ? insertBatch.writeRows()
+        : Promise.done();
   }
 
   @Override
   public Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger) {
+    if (trigger.condition() == null) {
+      return Promise.of(true);
+    }
     var host = new FunctionHost(this, frame, /* isVolatile= */ false, RoutineEffects.NONE);
     return host.recordProgress()
         .then(_ -> session.getPrograms().testCondition(firing, trigger, host))

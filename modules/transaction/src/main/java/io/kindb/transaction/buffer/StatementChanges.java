@@ -7,10 +7,8 @@ import io.kindb.transaction.buffer.RowChange.Kind;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Reduces the log of a {@link WriteBuffer} to one {@link StatementChange} for each row and step.
@@ -28,12 +26,6 @@ public final class StatementChanges {
    */
   private Int2IntMap indexesByPosition = new Int2IntOpenHashMap(0);
 
-  /** The same for the provisional changes of all steps. */
-  private final Int2IntMap provisionalIndexesByPosition = new Int2IntOpenHashMap(0);
-
-  /** The indexes in {@code changes} that a change of a later step includes. */
-  private final BitSet replacedIndexes = new BitSet(0);
-
   private int step = -1;
   private int statementNumber = -1;
 
@@ -46,18 +38,7 @@ public final class StatementChanges {
   public static Promise<List<StatementChange>> collectChanges(
       WriteBuffer buffer, IntPredicate tableIdFilter) {
     var collector = new StatementChanges(buffer, tableIdFilter);
-    return buffer
-        .runPass(buffer.listChanges(), collector::addChange)
-        .map(_ -> collector.listChanges());
-  }
-
-  private List<StatementChange> listChanges() {
-    return replacedIndexes.isEmpty()
-        ? changes
-        : IntStream.range(0, changes.size())
-            .filter(index -> !replacedIndexes.get(index))
-            .mapToObj(changes::get)
-            .toList();
+    return buffer.runPass(buffer.listChanges(), collector::addChange).map(_ -> collector.changes);
   }
 
   private void addChange(RowChange change) {
@@ -76,29 +57,16 @@ public final class StatementChanges {
     }
     if (index == NO_INDEX) {
       index = changes.size();
-      changes.add(new StatementChange(step, findFirstChange(change), change));
+      changes.add(new StatementChange(step, change, change));
     } else {
       changes.set(index, new StatementChange(step, changes.get(index).first(), change));
     }
-    if (buffer.isProvisional(change)) {
-      provisionalIndexesByPosition.put(change.position(), index);
-    }
+
     if (change.kind() == Kind.PUT) {
       indexesByPosition.put(change.position(), index);
     } else if (change.rekeyed()) {
       indexesByPosition.put(buffer.getMovePosition(change), index);
     }
-  }
-
-  /** Takes over the first change of a provisional predecessor. */
-  private RowChange findFirstChange(RowChange change) {
-    RowChange previous = change.previous();
-    if (previous == null || !buffer.isProvisional(previous)) {
-      return change;
-    }
-    int index = provisionalIndexesByPosition.get(previous.position());
-    replacedIndexes.set(index);
-    return changes.get(index).first();
   }
 
   /** An expansion or a late tombstone repeats the delete of an earlier change. */

@@ -71,8 +71,6 @@ public final class WriteBuffer {
   /** The positions of the changes whose foreign keys have yet to act. */
   private final BitSet pendingPositions = new BitSet(0);
 
-  private final BitSet provisionalPositions = new BitSet(0);
-
   private Set<Integer> droppedTableIds = Set.of();
   private int liveRowCount;
   private long rowCount;
@@ -127,9 +125,9 @@ public final class WriteBuffer {
     statementNumber = earlierNumber;
   }
 
-  /** Leaves the foreign keys of the current statement, from {@code position} on, to a later one. */
-  public void recordEarlyChanges(int position) {
-    pendingPositions.set(position, log.size());
+  /** Leaves the foreign keys of the changes in this range to a later statement. */
+  public void recordEarlyChanges(int startPosition, int endPosition) {
+    pendingPositions.set(startPosition, endPosition);
   }
 
   /** Makes the current statement the {@link #getActionStatement} of the early {@code change}. */
@@ -159,15 +157,6 @@ public final class WriteBuffer {
     return pendingPositions.get(change.position())
         ? Integer.MAX_VALUE
         : actionStatementsByPosition.getOrDefault(change.position(), change.statementNumber());
-  }
-
-  /** Makes {@code change} and the next change of its row one {@link StatementChange}. */
-  public void markProvisional(RowChange change) {
-    provisionalPositions.set(change.position());
-  }
-
-  boolean isProvisional(RowChange change) {
-    return provisionalPositions.get(change.position());
   }
 
   /** Exempts the statements so far from a foreign key that the transaction adds as NOT VALID. */
@@ -467,7 +456,7 @@ public final class WriteBuffer {
   /** Undoes all changes after the first {@code size}. */
   public void truncate(int size) {
     transactionSize.setLockCount(0);
-    provisionalPositions.clear(size, Math.max(size, log.size()));
+
     pendingPositions.clear(size, Math.max(size, log.size()));
     boolean updatesLatestChanges = size >= log.size() / 2;
     if (!updatesLatestChanges) {

@@ -134,8 +134,14 @@ final class BlockHistory {
   }
 
   /** Returns the statement in which the committed row of {@code change} lost its referenced key. */
-  static int findStoredKeyRelease(WriteBuffer buffer, Edge edge, RowChange change) {
-    return listHeldKeys(buffer, edge, change).getFirst().end();
+  static int findStoredKeyRelease(Edge edge, RowChange change) {
+    return KeySpan.listSpans(
+            change,
+            row -> Edges.computeReferencedKey(edge, row),
+            RowChange::statementNumber,
+            RowChange::statementNumber)
+        .getFirst()
+        .end();
   }
 
   /**

@@ -62,6 +62,7 @@ public record CheckRequest(
   /** Returns whether references on {@code edge} refuse the removal of their parent key now. */
   boolean isBlocking(Edge edge, DeleteBehavior behavior) {
     return mode != CheckMode.EARLY_WRITES
+        && mode != CheckMode.QUEUED_PUTS
         && behavior.isBlocking()
         && !(behavior == DeleteBehavior.NO_ACTION && defersCheck(edge));
   }

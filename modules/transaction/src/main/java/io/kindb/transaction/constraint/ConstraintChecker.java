@@ -1,5 +1,7 @@
 package io.kindb.transaction.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
@@ -11,6 +13,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowWrite;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +57,23 @@ public final class ConstraintChecker {
                     scope,
                     request,
                     early.concatenateDeltas(scope.schema(), scope.buffer(), deltas)));
+  }
+
+  /** Checks the rows of buffered {@code puts}, as later writes have left them. */
+  public static ConstraintChecker createForPuts(
+      WriteScope scope, CheckRequest request, List<RowWrite.Put> puts) {
+    var deltas = new ArrayList<RowDelta>(puts.size());
+    for (RowWrite.Put put : puts) {
+      RowChange latest = requireNonNull(scope.buffer().findChange(put.row().key()));
+      if (put.row().isSameRow(latest.row())) {
+        deltas.add(
+            new RowDelta(
+                scope.schema().getTable(latest.tableId()),
+                put.changesPrimaryKey() ? null : put.oldRow(),
+                latest));
+      }
+    }
+    return new ConstraintChecker(scope, request, deltas);
   }
 
   public List<RowDelta> getDeltas() {

@@ -65,6 +65,16 @@ public final class ConstraintErrors {
         edge, "MATCH FULL does not allow mixing of null and nonnull key values.");
   }
 
+  /** Returns the error for the write of a row that a nested statement has changed meanwhile. */
+  public static SqlException createTriggeredChange() {
+    return new SqlException(
+            SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
+            "tuple to be updated or deleted was already modified by an operation triggered by the current command")
+        .withField(
+            Field.HINT,
+            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.");
+  }
+
   SqlException createStillReferenced(Edge edge, Row parent) {
     return createStillReferenced(edge, parent.values());
   }

@@ -14,27 +14,19 @@ import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that a running statement has buffered for its nested statements. As in PostgreSQL,
- * their foreign keys act and are checked only with the statement's last writes, unless it
- * {@linkplain #separateWrites separates} them.
+ * their foreign keys act and are checked only after the statement's last write: together, or from a
+ * {@link ForeignKeyQueue}.
  */
 public final class EarlyWrites {
   public static final EarlyWrites NONE = new EarlyWrites(List.of(), List.of());
 
   private final List<RowWrite> writes;
   private final List<RowChange> changes;
-
-  /** Is filled by {@link #separateWrites}. */
-  private Map<byte[], RowChange> changesByKey = Map.of();
-
-  /** The write before those of {@link #selectWrites}. */
-  private @Nullable RowWrite previousWrite;
 
   public EarlyWrites() {
     this(new ArrayList<>(0), new ArrayList<>(0));
@@ -53,13 +45,14 @@ public final class EarlyWrites {
    * Appends {@code newWrites} to the buffer. After a failure, the statement must fail or call the
    * result of {@link #createCheckpoint}.
    */
-  public Promise<Unit> bufferWrites(WriteScope scope, List<RowWrite> newWrites) {
+  public Promise<Unit> bufferWrites(
+      WriteScope scope, List<RowWrite> newWrites, boolean areActions) {
     WriteBuffer buffer = scope.buffer();
     int startSize = buffer.getSize();
-    return WriteApplier.applyWithoutActions(scope, newWrites)
+    return WriteApplier.applyWithoutActions(scope, newWrites, areActions)
         .map(
             unit -> {
-              buffer.recordEarlyChanges(startSize);
+              buffer.recordEarlyChanges(startSize, buffer.getSize());
               writes.addAll(newWrites);
               changes.addAll(buffer.listChanges().subList(startSize, buffer.getSize()));
               return unit;
@@ -76,46 +69,6 @@ public final class EarlyWrites {
     };
   }
 
-  public int getWriteCount() {
-    return writes.size();
-  }
-
-  /**
-   * Must follow the statement's last write, and precede {@link #selectWrites}. Yields false if one
-   * row has taken another's primary or referenced key, so that their actions cannot run apart.
-   */
-  public Promise<Boolean> separateWrites(WriteBuffer buffer) {
-    changesByKey = KeyMap.createLookupMap();
-    boolean[] reusesKey = {false};
-    return buffer
-        .runPass(changes, change -> reusesKey[0] |= changesByKey.put(change.key(), change) != null)
-        .then(_ -> buffer.runPass(writes, write -> reusesKey[0] |= hasSuccessor(buffer, write)))
-        .map(_ -> !reusesKey[0]);
-  }
-
-  private static boolean hasSuccessor(WriteBuffer buffer, RowWrite write) {
-    Row oldRow = write.getOldRow();
-    Row newRow = write instanceof RowWrite.Put put ? put.row() : null;
-    return oldRow != null
-        && write.table().getChildEdges().stream()
-            .filter(edge -> Edges.computeChangedPrefix(edge, oldRow, newRow) != null)
-            .anyMatch(edge -> RemovedKeyCheck.findSuccessor(buffer, edge, oldRow) != null);
-  }
-
-  /** Returns the writes from {@code startIndex} to before {@code endIndex}, with their changes. */
-  public EarlyWrites selectWrites(int startIndex, int endIndex) {
-    var selected = new EarlyWrites();
-    selected.previousWrite = startIndex == 0 ? null : writes.get(startIndex - 1);
-    for (RowWrite write : writes.subList(startIndex, endIndex)) {
-      selected.writes.add(write);
-      selected.changes.add(requireNonNull(changesByKey.get(write.getKey())));
-      if (write instanceof RowWrite.Put put && put.changesPrimaryKey()) {
-        selected.changes.add(requireNonNull(changesByKey.get(put.row().key())));
-      }
-    }
-    return selected;
-  }
-
   List<RowWrite> getWrites() {
     return writes;
   }
@@ -126,21 +79,21 @@ public final class EarlyWrites {
   }
 
   /** Makes the buffer's current statement the one in which the foreign keys of these writes act. */
-  void recordActionStatement(WriteBuffer buffer) {
+  public void recordActionStatement(WriteBuffer buffer) {
     changes.forEach(buffer::recordLateActions);
+  }
+
+  /** Reverts {@link #recordActionStatement}. */
+  public void recordPendingActions(WriteBuffer buffer) {
+    changes.forEach(change -> buffer.recordEarlyChanges(change.position(), change.position() + 1));
   }
 
   /**
    * Returns whether a tombstone cannot stand for one of the deletes: its row lacks the committed
-   * keys, or another row has taken one of them. Also returns true after an expanded delete of the
-   * same statement, since the expansion of each further tombstone would scan the whole buffer.
+   * keys, or another row has taken one of them.
    */
   public boolean needsExpansion(WriteBuffer buffer) {
-    if (previousWrite instanceof RowWrite.Delete previous
-        && previous.table().hasCascadeSteps()
-        && requireNonNull(buffer.findChange(previous.getKey())).kind() != RowChange.Kind.DELETE) {
-      return true;
-    }
+
     for (RowWrite write : writes) {
       if (write instanceof RowWrite.Delete(TableSchema table, Row row)
           && !table.getChildEdges().isEmpty()

@@ -45,6 +45,12 @@ public final class Edges {
         edge, edge.getReverseIndex().getKeyCodec().extractValues(child.values()));
   }
 
+  /** Returns the prefix of the entry of {@code child}, or null if its reference has a NULL. */
+  static byte @Nullable [] computeReferencePrefix(Edge edge, Row child) {
+    KeyCodec codec = edge.getReverseIndex().getKeyCodec();
+    return encodeWithoutNulls(codec, codec.extractValues(child.values()));
+  }
+
   /** As {@link #computeParentKey}, for the values of the referencing columns. */
   static byte @Nullable [] encodeParentKey(Edge edge, @Nullable Object[] keyValues) {
     IndexSchema index = findParentIndex(edge);

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class ExpansionCounter {
   private record Range(Edge edge, KeyRange keys) {}
 
+  /** Fewer rows are expanded in less time than a count could save. */
+  static final int MIN_ROW_COUNT = 4_096;
+
   private static final int RANGES_PER_ROUND = 128;
 
   private final WriteScope scope;

@@ -261,7 +261,7 @@ final class RemovedKeyCheck {
   private boolean isReferencedAfterRelease(RemovedKey key, Row child) {
     return request.startPosition() == 0
         && findReferenceStart(key, child)
-            > BlockHistory.findStoredKeyRelease(scope.buffer(), key.edge, key.delta.change());
+            > BlockHistory.findStoredKeyRelease(key.edge, key.delta.change());
   }
 
   private int findReferenceStart(RemovedKey key, Row child) {

@@ -1,11 +1,9 @@
 package io.kindb.transaction.constraint;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
-import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
@@ -16,7 +14,6 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
-import io.kindb.transaction.NestedStatements.ActionUpdate;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
@@ -26,14 +23,11 @@ import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,19 +50,13 @@ public final class WriteApplier {
   /**
    * The action of one edge on the children under {@code prefix}.
    *
-   * @param index the position among the actions of its wave
    * @param newParent the parent after an update, or null after a delete
    */
   private record Action(
-      int index,
-      Edge edge,
-      byte[] prefix,
-      Row oldParent,
-      @Nullable Row newParent,
-      boolean expanded) {}
+      Edge edge, byte[] prefix, Row oldParent, @Nullable Row newParent, boolean expanded) {}
 
   /**
-   * A child's values after {@code actions}, which belong to one wave.
+   * A child's values after {@code actionCount} actions, which belong to one wave.
    *
    * @param deletingEdge the oldest edge whose action deletes the child, or null
    */
@@ -77,14 +65,11 @@ public final class WriteApplier {
       Row row,
       @Nullable Object[] values,
       @Nullable Edge deletingEdge,
-      List<Action> actions,
+      int actionCount,
       boolean onlySetsNull) {}
 
   /** The actions whose children are searched together, and then locked together. */
   private static final int ACTION_BATCH_SIZE = 1_024;
-
-  /** A wave with fewer rows is expanded in less time than a count could save. */
-  private static final int MIN_COUNTED_ROW_COUNT = 4_096;
 
   private final WriteScope scope;
   private final WriteBuffer buffer;
@@ -93,32 +78,25 @@ public final class WriteApplier {
   private final List<RowWrite> earlyWrites;
 
   private final boolean expandsDeletes;
-  private final int statementNumber;
   private final CascadedBlockerCheck blockerCheck;
   private final ReferenceTracker references = new ReferenceTracker();
   private @Nullable UpdateActions updateActions;
   private @Nullable ExpansionCounter counter;
   private List<RowWrite> wave;
 
-  /** The edges whose actions have produced {@code wave}, in the order of {@link #getParentRank}. */
-  private List<Edge> waveEdges = List.of();
-
   /** The number of waves before {@code wave}. */
   private int depth;
 
   private boolean needsFullExpansion;
+  private boolean skipsActions;
 
   /** Whether the writes are deletes that have passed their checks as tombstones. */
   private boolean replacesTombstones;
 
   private WriteApplier(
-      WriteScope scope,
-      int statementNumber,
-      List<RowWrite> earlyWrites,
-      List<RowWrite> writes,
-      boolean expandsDeletes) {
+      WriteScope scope, List<RowWrite> earlyWrites, List<RowWrite> writes, boolean expandsDeletes) {
     this.earlyWrites = earlyWrites;
-    this.statementNumber = statementNumber;
+
     this.scope = scope;
     this.buffer = scope.buffer();
     this.blockerCheck = new CascadedBlockerCheck(scope);
@@ -138,13 +116,11 @@ public final class WriteApplier {
     var applier =
         new WriteApplier(
             scope,
-            scope.buffer().getStatementCount(),
             early.getWrites(),
             lastWrites,
             scope.repeatableView() != null
                 || expandsAllDeletes(writes, scope.timing())
-                || early.needsExpansion(scope.buffer())
-                || scope.actionLog().needsExpansion(scope.schema()));
+                || early.needsExpansion(scope.buffer()));
     return applier
         .applyWaves()
         .then(
@@ -153,16 +129,21 @@ public final class WriteApplier {
                 return Promise.of(unit);
               }
               scope.buffer().truncate(startSize);
-              return new WriteApplier(
-                      scope, applier.statementNumber, early.getWrites(), lastWrites, true)
-                  .applyWaves();
+              return new WriteApplier(scope, early.getWrites(), lastWrites, true).applyWaves();
             });
   }
 
-  /** Appends {@code writes} as {@link EarlyWrites}. A deleted row gets no tombstone yet. */
-  static Promise<Unit> applyWithoutActions(WriteScope scope, List<RowWrite> writes) {
-    return new WriteApplier(scope, scope.buffer().getStatementCount(), List.of(), writes, true)
-        .appendWave(new ArrayList<>(0));
+  /**
+   * Appends {@code writes} as {@link EarlyWrites}. A deleted row gets no tombstone yet.
+   *
+   * @param areActions whether referential actions have made the writes
+   */
+  static Promise<Unit> applyWithoutActions(
+      WriteScope scope, List<RowWrite> writes, boolean areActions) {
+    var applier = new WriteApplier(scope, List.of(), writes, true);
+    applier.depth = areActions ? 1 : 0;
+    applier.skipsActions = true;
+    return applier.appendWave(List.of());
   }
 
   /** A statement that deletes and puts might take a key that its own tombstone would hold. */
@@ -218,8 +199,7 @@ public final class WriteApplier {
             return Promise.of(false);
           }
           scope.buffer().resumeStatement(deletes.getKey());
-          var applier =
-              new WriteApplier(scope, deletes.getKey(), List.of(), deletes.getValue(), true);
+          var applier = new WriteApplier(scope, List.of(), deletes.getValue(), true);
           applier.replacesTombstones = true;
           for (RowWrite.Delete delete :
               cascadedByStatement.getOrDefault(deletes.getKey(), List.of())) {
@@ -295,7 +275,7 @@ public final class WriteApplier {
   }
 
   private void deleteRow(TableSchema table, Row row, List<Action> actions) {
-    boolean expanded = addDeleteActions(table, row, actions);
+    boolean expanded = skipsActions || addDeleteActions(table, row, actions);
     buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, depth > 0);
   }
 
@@ -311,22 +291,12 @@ public final class WriteApplier {
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
-        if (prefix != null && changesChildren(edge)) {
-          actions.add(new Action(actions.size(), edge, prefix, row, null, expanded));
+        if (prefix != null && scope.timing().getDeleteBehavior(edge).changesChildren()) {
+          actions.add(new Action(edge, prefix, row, null, expanded));
         }
       }
     }
     return expanded;
-  }
-
-  private boolean changesChildren(Edge edge) {
-    DeleteBehavior behavior = scope.timing().getDeleteBehavior(edge);
-    return behavior.changesChildren()
-        || (behavior == DeleteBehavior.NOT_NULL_VIOLATION && defersValidation(edge.getChild()));
-  }
-
-  private boolean defersValidation(TableSchema table) {
-    return scope.actionLog().defersValidation(statementNumber, table);
   }
 
   /** Returns whether a stored CASCADE reference can lead through {@code row} to a tombstone. */
@@ -361,7 +331,9 @@ public final class WriteApplier {
     } else {
       buffer.append(Kind.PUT, put.table().getId(), row.key(), oldRow, put, false);
     }
-    addUpdateActions(put, actions);
+    if (!skipsActions) {
+      addUpdateActions(put, actions);
+    }
   }
 
   private void addUpdateActions(RowWrite.Put put, List<Action> actions) {
@@ -395,7 +367,7 @@ public final class WriteApplier {
     DeleteBehavior behavior = scope.timing().getUpdateBehavior(edge);
     if (behavior.changesChildren()) {
       byte[] prefix = requireNonNull(edge.computeChildrenPrefix(oldRow.values()));
-      actions.add(new Action(actions.size(), edge, prefix, oldRow, row, true));
+      actions.add(new Action(edge, prefix, oldRow, row, true));
     } else if (behavior == DeleteBehavior.RESTRICT) {
       blockerCheck.addKeyUpdate(edge, oldRow, row);
     }
@@ -405,7 +377,7 @@ public final class WriteApplier {
   private Promise<Boolean> planNextWave(List<Action> actions) {
     var outcomes = new TreeMap<byte[], Outcome>(Bytes.ORDER);
     var uncheckedPuts = new ArrayList<RowWrite.Put>(0);
-    var edges = new HashSet<Edge>(0);
+
     RowReader reader = scope.createRowReader();
     return recordWave(actions)
         .then(
@@ -425,22 +397,12 @@ public final class WriteApplier {
               scope.keys().throwIfCancelled();
               wave = new ArrayList<>(outcomes.size());
               return buffer.runPass(
-                  outcomes.values(),
-                  outcome -> {
-                    wave.add(createWrite(outcome, uncheckedPuts));
-                    edges.add(
-                        requireNonNullElse(outcome.deletingEdge, outcome.actions.getFirst().edge));
-                  });
+                  outcomes.values(), outcome -> wave.add(createWrite(outcome, uncheckedPuts)));
             })
         .then(
             _ -> {
               outcomes.clear();
-              waveEdges =
-                  edges.stream()
-                      .sorted(
-                          Comparator.comparingInt(this::getParentRank)
-                              .thenComparingInt(edge -> edge.getForeignKey().id()))
-                      .toList();
+
               depth++;
               return IndexWork.forEach(
                   buffer.getLoop(),
@@ -506,7 +468,7 @@ public final class WriteApplier {
   private void checkExpansionSize(List<Action> waveActions, long foundRowCount) {
     if (counter != null) {
       counter.throwIfRefused();
-    } else if (foundRowCount >= MIN_COUNTED_ROW_COUNT) {
+    } else if (foundRowCount >= ExpansionCounter.MIN_ROW_COUNT) {
       counter = new ExpansionCounter(scope);
       for (Action action : waveActions) {
         if (action.expanded && action.newParent == null) {
@@ -549,7 +511,7 @@ public final class WriteApplier {
         action,
         earlier != null
             ? earlier
-            : new Outcome(action.edge.getChild(), child, child.values(), null, List.of(), true));
+            : new Outcome(action.edge.getChild(), child, child.values(), null, 0, true));
   }
 
   private Outcome applyAction(Action action, Outcome earlier) {
@@ -563,7 +525,7 @@ public final class WriteApplier {
     } else if (deletingEdge == null) {
       values =
           action.newParent == null
-              ? applySetNull(edge, values)
+              ? edge.applySetNull(values, buffer.getWallClockMicros())
               : getUpdateActions().computeValues(edge, action.oldParent, action.newParent, values);
     }
     boolean onlySetsNull =
@@ -571,61 +533,12 @@ public final class WriteApplier {
             && action.newParent == null
             && edge.getDeleteBehavior() == DeleteBehavior.SET_NULL;
     return new Outcome(
-        earlier.table,
-        earlier.row,
-        values,
-        deletingEdge,
-        earlier.actions.isEmpty()
-            ? List.of(action)
-            : Stream.concat(earlier.actions.stream(), Stream.of(action)).toList(),
-        onlySetsNull);
+        earlier.table, earlier.row, values, deletingEdge, earlier.actionCount + 1, onlySetsNull);
   }
 
   private boolean deletesChildren(Action action) {
     return action.newParent == null
         && scope.timing().getDeleteBehavior(action.edge) == DeleteBehavior.CASCADE;
-  }
-
-  /**
-   * A statement that fires the child's triggers also fires its timestamp triggers, in their turn.
-   */
-  private @Nullable Object[] applySetNull(Edge edge, @Nullable Object[] values) {
-    return isLogged(edge.getChild())
-        ? edge.clearReference(values)
-        : edge.applySetNull(values, buffer.getWallClockMicros());
-  }
-
-  private boolean isLogged(TableSchema table) {
-    return scope.actionLog().coversTable(statementNumber, table.getId());
-  }
-
-  /**
-   * PostgreSQL queues the actions of a row when it changes that row. So those of a table that an
-   * earlier action has reached come first, whereas {@code wave} is in the order of its keys.
-   */
-  private int getParentRank(Edge edge) {
-    int rank = 0;
-    while (rank < waveEdges.size()
-        && waveEdges.get(rank).getChild().getId() != edge.getParent().getId()) {
-      rank++;
-    }
-    return rank;
-  }
-
-  private List<ActionUpdate> listUpdates(Outcome outcome) {
-    return outcome.actions.stream()
-        .sorted(
-            Comparator.comparingInt((Action action) -> getParentRank(action.edge))
-                .thenComparingInt(Action::index))
-        .takeWhile(action -> !deletesChildren(action))
-        .map(
-            action -> {
-              ForeignKey key = action.edge.getForeignKey();
-              return new ActionUpdate(
-                  key.childColumnIds(),
-                  action.newParent == null ? key.nulledColumnIds() : key.childColumnIds());
-            })
-        .toList();
   }
 
   private UpdateActions getUpdateActions() {
@@ -635,13 +548,9 @@ public final class WriteApplier {
     return updateActions;
   }
 
-  /** No row is buffered without a primary key, which no trigger of an action may change. */
   private void validateOutcome(Outcome outcome, boolean isSetNull) {
     Table table = outcome.table.getTable();
-    if (defersValidation(outcome.table)
-        && table.primaryKeyColumnIds().stream().allMatch(id -> outcome.values[id] != null)) {
-      return;
-    }
+
     if (isSetNull && (replacesTombstones || !outcome.table.hasMutableCheck())) {
       scope.errors().checkSetNullResult(table, outcome.values);
     } else {
@@ -652,17 +561,12 @@ public final class WriteApplier {
   private RowWrite createWrite(Outcome outcome, List<RowWrite.Put> uncheckedPuts) {
     // The row may have got a reference after the action on that edge had searched its children.
     if (buffer.findChange(outcome.row.key()) == null
-        && outcome.actions.size() < references.countActions(outcome.table, outcome.row)) {
+        && outcome.actionCount < references.countActions(outcome.table, outcome.row)) {
       throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
 
-    if (isLogged(outcome.table)) {
-      scope.actionLog().recordUpdates(outcome.row, listUpdates(outcome));
-    }
     if (outcome.deletingEdge != null) {
-      if (!defersValidation(outcome.table)) {
-        blockerCheck.checkSetNullOrder(outcome.row, outcome.deletingEdge, depth);
-      }
+      blockerCheck.checkSetNullOrder(outcome.row, outcome.deletingEdge, depth);
       blockerCheck.addRow(outcome.table, outcome.row);
       return new RowWrite.Delete(outcome.table, outcome.row);
     }

@@ -27,8 +27,7 @@ public record WriteScope(
     @Nullable RepeatableView repeatableView,
     ConstraintTiming timing,
     ConstraintErrors errors,
-    RandomGenerator random,
-    ActionLog actionLog) {
+    RandomGenerator random) {
   /** Returns a scope with an empty buffer that reserves no memory, for checks of stored rows. */
   public static WriteScope createReadOnly(
       Gateway gateway,
@@ -59,8 +58,7 @@ public record WriteScope(
         null,
         ConstraintTiming.DECLARED,
         errors,
-        gateway.loop().getRandom(),
-        ActionLog.NONE);
+        gateway.loop().getRandom());
   }
 
   public RowReader createRowReader() {
@@ -68,7 +66,6 @@ public record WriteScope(
   }
 
   WriteScope withKeys(KeyReader otherKeys) {
-    return new WriteScope(
-        schema, buffer, otherKeys, locks, repeatableView, timing, errors, random, actionLog);
+    return new WriteScope(schema, buffer, otherKeys, locks, repeatableView, timing, errors, random);
   }
 }

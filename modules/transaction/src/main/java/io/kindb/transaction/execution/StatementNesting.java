@@ -1,35 +1,32 @@
 package io.kindb.transaction.execution;
 
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
-import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.ForeignKeyEvents;
 import io.kindb.transaction.NestedStatements;
-import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.CallerWrites;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
-import io.kindb.transaction.constraint.ActionLog;
+import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.constraint.EarlyWrites;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
+import io.kindb.transaction.constraint.ForeignKeyQueue;
+import io.kindb.transaction.constraint.WriteScope;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,20 +45,16 @@ final class StatementNesting implements NestedStatements {
   private final StatementAttempt attempt;
   private final TransactionState state;
 
-  private final Set<Integer> watchedTableIds = new HashSet<>();
-  private final List<ActionChange> actionChanges = new ArrayList<>();
-  private final List<Consumer<SqlException>> violationChecks = new ArrayList<>(0);
-
   /** Returns to the state before the first change of the buffer. Null until then. */
   private @Nullable Runnable undo;
 
   private EarlyWrites earlyWrites = new EarlyWrites();
 
-  /** The number of the first {@link #earlyWrites} whose foreign keys have acted. */
-  private int appliedWriteCount;
-
   private BooleanSupplier writeCheck = () -> false;
   private int openSavepointCount;
+
+  /** Whether the unbuffered writes are those of a {@link ForeignKeyQueue}. */
+  private boolean writesActions;
 
   StatementNesting(StatementAttempt attempt) {
     this.attempt = attempt;
@@ -99,7 +92,7 @@ final class StatementNesting implements NestedStatements {
     // A repetition of the attempt's own checks would undo the nested statements.
     return earlyWrites.isEmpty() && (undo == null || !repeatsChecksInPlace())
         ? Promise.done()
-        : bufferLastWrites(getWriteCount());
+        : bufferLastWrites();
   }
 
   @Override
@@ -108,52 +101,15 @@ final class StatementNesting implements NestedStatements {
   }
 
   @Override
-  public Promise<Boolean> separateWrites() {
-    return (attempt.getWrites().getUnbufferedTables().isEmpty()
-            ? Promise.done()
-            : bufferEarlyWrites())
-        .then(
-            _ -> {
-              checkLocalInvariant(
-                  earlyWrites.getWriteCount() == getWriteCount(),
-                  "only %d of writeCount=%d writes are early",
-                  earlyWrites.getWriteCount(),
-                  getWriteCount());
-              return earlyWrites.separateWrites(state.getBuffer());
-            });
-  }
-
-  @Override
-  public Promise<List<ActionChange>> applyWrites(int writeCount) {
+  public ForeignKeyEvents openForeignKeyEvents() {
     checkLocalInvariant(
         openSavepointCount == 0, "a statement ends with openSavepointCount=%d", openSavepointCount);
-    return bufferLastWrites(writeCount)
-        .map(
-            _ -> {
-              List<ActionChange> changes = List.copyOf(actionChanges);
-              actionChanges.clear();
-              return changes;
-            });
+    return new ForeignKeyQueue(new QueuedStatement());
   }
 
   @Override
   public BooleanSupplier createWriteCheck() {
     return writeCheck;
-  }
-
-  /** The update of a referenced key must precede those of its children. */
-  @Override
-  public void markProvisional(Row newRow) {
-    RowChange change = requireNonNull(state.getBuffer().findChange(newRow));
-    while (!newRow.equals(change.row())) {
-      change = requireNonNull(change.previous());
-    }
-    Row oldRow = change.getOldRow();
-    if (oldRow != null
-        && !RowToLock.changesUniqueKey(
-            attempt.schema.getTable(change.tableId()), oldRow.values(), newRow.values())) {
-      state.getBuffer().markProvisional(change);
-    }
   }
 
   @Override
@@ -164,16 +120,6 @@ final class StatementNesting implements NestedStatements {
   @Override
   public void checkWriteBytes(long projectedBytes) {
     state.getBuffer().checkWriteBytes(projectedBytes);
-  }
-
-  @Override
-  public void watchActions(Set<Integer> tableIds) {
-    watchedTableIds.addAll(tableIds);
-  }
-
-  @Override
-  public void addViolationCheck(Consumer<SqlException> check) {
-    violationChecks.add(check);
   }
 
   @Override
@@ -209,12 +155,7 @@ final class StatementNesting implements NestedStatements {
     // The statement skips a row that another part of it has written.
     if (hasChange(row) && !attempt.getWrites().isWrittenByStatement(row)) {
 
-      throw new SqlException(
-              SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
-              "tuple to be updated or deleted was already modified by an operation triggered by the current command")
-          .withField(
-              SqlException.Field.HINT,
-              "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.");
+      throw ConstraintErrors.createTriggeredChange();
     }
   }
 
@@ -249,69 +190,65 @@ final class StatementNesting implements NestedStatements {
   }
 
   private Promise<Unit> bufferEarlyWrites() {
-    return bufferWrites((write, writes) -> write.executeEarlyWrites(earlyWrites, writes));
+    return takeWrites().then(this::bufferEarlyWrites);
   }
 
-  /** Returns the early writes among the first {@code writeCount} that it has not yet returned. */
-  private EarlyWrites takeEarlyWrites(int writeCount) {
-    int endIndex = Math.min(writeCount, earlyWrites.getWriteCount());
-    boolean takesLast = endIndex == earlyWrites.getWriteCount();
-    EarlyWrites taken =
-        takesLast && appliedWriteCount == 0
-            ? earlyWrites
-            : earlyWrites.selectWrites(appliedWriteCount, endIndex);
-    appliedWriteCount = takesLast ? 0 : endIndex;
-    if (takesLast) {
-      earlyWrites = new EarlyWrites();
-    }
-    return taken;
+  private Promise<Unit> bufferEarlyWrites(WriteSet.Buffered writes) {
+    return bufferWrites(
+        writes, write -> write.executeEarlyWrites(earlyWrites, writes, writesActions));
   }
 
-  private Promise<Unit> bufferLastWrites(int writeCount) {
-    EarlyWrites early = takeEarlyWrites(writeCount);
-    if (attempt.getWrites().getUnbufferedTables().isEmpty() && early.isEmpty()) {
-      return Promise.done();
-    }
-    List<RowWrite> lastWrites = attempt.getWrites().listUnbufferedWrites();
-    var log = new ActionLog(state.getBuffer().getStatementCount() + 1, watchedTableIds);
-    int startSize = state.getExpander().getStableSize();
-    state.setActionLog(log);
-    return Promise.start(
-            () -> bufferWrites((write, writes) -> write.executeLastWrites(early, writes)))
-        .recover(
-            failure -> {
-              if (failure instanceof StatementFailure own
-                  && own.error.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION) {
-                violationChecks.forEach(check -> check.accept(own.error));
-              }
-              return Promise.failed(failure);
-            })
-        .then(_ -> recordActions(lastWrites, startSize, log).recover(StatementNesting::wrapFailure))
-        .andFinally(() -> state.setActionLog(ActionLog.NONE));
+  private Promise<Unit> bufferLastWrites() {
+    return hasUnbufferedWrites() || !earlyWrites.isEmpty()
+        ? takeWrites().then(this::bufferLastWrites)
+        : Promise.done();
   }
 
-  private Promise<Unit> bufferWrites(
-      BiFunction<WriteAttempt, WriteSet.Buffered, Promise<Unit>> writer) {
+  private Promise<Unit> bufferLastWrites(WriteSet.Buffered writes) {
+    return bufferWrites(writes, write -> write.executeLastWrites(earlyWrites, writes))
+        .map(
+            unit -> {
+              earlyWrites = new EarlyWrites();
+              return unit;
+            });
+  }
+
+  private boolean hasUnbufferedWrites() {
+    return !attempt.getWrites().getUnbufferedTables().isEmpty();
+  }
+
+  private Promise<WriteSet.Buffered> takeWrites() {
     return attempt
         .getReads()
         .validateReads()
-        .then(
+        .map(
             _ -> {
               beginChanges();
               attempt.getNestedRuns().checkBuffer(attempt.getWrites().getUnbufferedTables());
-              WriteSet.Buffered writes = attempt.getWrites().takeUnbufferedWrites();
-              var retries = new RetryWait(state, attempt.settings.lockSettings());
-              return Promise.repeatWhile(
-                      () -> runWriteAttempt(write -> writer.apply(write, writes), retries))
-                  .recover(StatementNesting::wrapFailure)
-                  .map(
-                      unit -> {
-                        state.retainLocks();
-                        if (!writes.isEmpty()) {
-                          updateWriteCheck();
-                        }
-                        return unit;
-                      });
+              return attempt.getWrites().takeUnbufferedWrites();
+            });
+  }
+
+  private Promise<Unit> bufferWrites(
+      WriteSet.Buffered writes, Function<WriteAttempt, Promise<Unit>> writer) {
+    return runWriteAttempts(writer)
+        .map(
+            unit -> {
+              if (!writes.isEmpty()) {
+                updateWriteCheck();
+              }
+              return unit;
+            });
+  }
+
+  private Promise<Unit> runWriteAttempts(Function<WriteAttempt, Promise<Unit>> writer) {
+    var retries = new RetryWait(state, attempt.settings.lockSettings());
+    return Promise.repeatWhile(() -> runWriteAttempt(writer, retries))
+        .recover(StatementNesting::wrapFailure)
+        .map(
+            unit -> {
+              state.retainLocks();
+              return unit;
             });
   }
 
@@ -374,44 +311,109 @@ final class StatementNesting implements NestedStatements {
                 && buffer.listChanges().get(lastPosition).statementNumber() == statementNumber;
   }
 
-  private Promise<Unit> recordActions(List<RowWrite> ownWrites, int startSize, ActionLog log) {
-    WriteBuffer buffer = state.getBuffer();
-    int statementNumber = buffer.getStatementCount();
-    if (watchedTableIds.isEmpty()) {
-      return Promise.done();
-    }
-    Set<Row> ownRows = Collections.newSetFromMap(new IdentityHashMap<>());
-    ownWrites.forEach(write -> ownRows.add(write instanceof RowWrite.Put put ? put.row() : null));
-    return state
-        .expandCascades(attempt.schema, watchedTableIds, attempt.settings.cancellation())
-        .then(
-            _ ->
-                buffer.runPass(
-                    buffer.listChanges().subList(startSize, buffer.getSize()),
-                    change -> {
-                      if (change.statementNumber() == statementNumber
-                          && watchedTableIds.contains(change.tableId())) {
-                        recordAction(change, ownRows, log);
-                      }
-                    }));
+  /** Returns whether {@code failure} is that of a check which PostgreSQL queues as an event. */
+  private boolean isQueuedViolation(RuntimeException failure) {
+    return failure instanceof StatementFailure own
+        && (own.error.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION
+            || (own.error.getSqlState() == SqlState.UNIQUE_VIOLATION
+                && attempt.schema.getTables().stream()
+                    .flatMap(table -> table.getTable().indexes().stream())
+                    .filter(Index::isDeferrable)
+                    .anyMatch(
+                        index ->
+                            index
+                                .name()
+                                .equals(
+                                    own.error.getFields().get(SqlException.Field.CONSTRAINT)))));
   }
 
-  /** A new primary key is two changes, of which only the removal has an old row. */
-  private void recordAction(RowChange change, Set<Row> ownRows, ActionLog log) {
-    Row oldRow = change.getOldRow();
-    Row newRow =
-        change.rekeyed() && change.row() == null
-            ? state.getBuffer().getMovedRow(change)
-            : change.row();
-    boolean isAction = newRow == null ? change.cascaded() : !ownRows.contains(newRow);
-    if (isAction && oldRow != null) {
-      checkLocalInvariant(
-          newRow == null || !log.listUpdates(oldRow).isEmpty(),
-          "no logged action has updated the row at position=%d",
-          change.position());
-      actionChanges.add(
-          new ActionChange(
-              attempt.schema.getTable(change.tableId()), oldRow, newRow, log.listUpdates(oldRow)));
+  private final class QueuedStatement implements ForeignKeyQueue.Statement {
+    @Override
+    public List<RowWrite> listWrites() {
+      return attempt.getWrites().listWrites();
+    }
+
+    @Override
+    public WriteScope createScope() {
+      WriteScope scope =
+          state.createCheckScope(
+              attempt.schema, state.createCancellationCheck(attempt.settings.cancellation()));
+      if (attempt.getKeyReader().isVersionConfirmed()) {
+        scope.keys().getFence().recordConfirmation();
+      }
+      return scope;
+    }
+
+    @Override
+    public Promise<Boolean> tryApplyWrites() {
+      if (!hasUnbufferedWrites() && earlyWrites.isEmpty()) {
+        return Promise.of(true);
+      }
+      return takeWrites()
+          .then(
+              writes -> {
+                Runnable rollback = state.createCheckpoint();
+                return bufferLastWrites(writes)
+                    .handle(
+                        _ -> Promise.of(true),
+                        failure -> {
+                          if (!isQueuedViolation(failure)) {
+                            return Promise.failed(failure);
+                          }
+                          rollback.run();
+                          earlyWrites.recordPendingActions(state.getBuffer());
+                          return bufferEarlyWrites(writes).map(_ -> false);
+                        });
+              });
+    }
+
+    @Override
+    public void addActionWrite(RowWrite write) {
+      writesActions = true;
+      attempt.getWrites().addActionWrite(write);
+    }
+
+    @Override
+    public boolean hasUnbufferedWrites() {
+      return StatementNesting.this.hasUnbufferedWrites();
+    }
+
+    @Override
+    public Promise<Unit> bufferWrites() {
+      return hasUnbufferedWrites() ? bufferEarlyWrites() : Promise.done();
+    }
+
+    @Override
+    public Promise<Unit> expandCascades(TableSchema table) {
+      return state
+          .getExpander()
+          .expandIf(
+              attempt.schema,
+              attempt.settings.cancellation(),
+              cascades -> cascades.affectsRead(table));
+    }
+
+    @Override
+    public void retainLocks() {
+      state.retainLocks();
+    }
+
+    @Override
+    public Promise<Boolean> checkPuts(List<RowWrite.Put> puts, boolean reportsViolation) {
+      return runWriteAttempts(write -> write.checkPuts(puts))
+          .handle(
+              _ -> Promise.of(true),
+              failure ->
+                  !reportsViolation && isQueuedViolation(failure)
+                      ? Promise.of(false)
+                      : Promise.failed(failure));
+    }
+
+    @Override
+    public void finishWrites() {
+      state.getBuffer().beginStatement();
+      earlyWrites.recordActionStatement(state.getBuffer());
+      earlyWrites = new EarlyWrites();
     }
   }
 }

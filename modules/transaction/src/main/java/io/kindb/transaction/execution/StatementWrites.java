@@ -128,6 +128,19 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     return writes.getWrites().size();
   }
 
+  /** Returns a view of all writes, including the buffered ones. */
+  List<RowWrite> listWrites() {
+    return writes.getWrites();
+  }
+
+  void addActionWrite(RowWrite write) {
+    if (write instanceof RowWrite.Put put) {
+      addUncheckedPut(put);
+    } else {
+      writes.addWrite(write);
+    }
+  }
+
   Set<TableSchema> getUnbufferedTables() {
     return writes.getUnbufferedTables();
   }

@@ -28,7 +28,6 @@ import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
-import io.kindb.transaction.constraint.ActionLog;
 import io.kindb.transaction.constraint.AttemptLocks;
 import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintErrors;
@@ -84,7 +83,6 @@ public final class TransactionState {
   private boolean usedConflictLookup;
   private boolean closed;
   private @Nullable NestingBlock nestingBlock;
-  private ActionLog actionLog = ActionLog.NONE;
   private boolean isSoleStatementRunning;
   private long targetSelectionCount;
 
@@ -113,10 +111,6 @@ public final class TransactionState {
 
   @Nullable NestingBlock findNestingBlock() {
     return nestingBlock;
-  }
-
-  void setActionLog(ActionLog actionLog) {
-    this.actionLog = actionLog;
   }
 
   /** See {@link io.kindb.transaction.Transaction#allowRestart}. */
@@ -503,8 +497,7 @@ public final class TransactionState {
         view,
         timing,
         getErrors(),
-        gateway.loop().getRandom(),
-        actionLog);
+        gateway.loop().getRandom());
   }
 
   /** Completes when {@code table} can be read: the transaction's own cascades are visible in it. */

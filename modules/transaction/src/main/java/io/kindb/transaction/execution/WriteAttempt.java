@@ -71,6 +71,9 @@ final class WriteAttempt {
   /** Whether the writes join {@link #earlyWrites}, or else complete them. */
   private boolean isEarly;
 
+  /** Whether referential actions have made the early writes. */
+  private boolean areActions;
+
   WriteAttempt(StatementAttempt body, CompletionMode kind, Schema schema) {
     state = body.state;
     this.kind = kind;
@@ -99,7 +102,9 @@ final class WriteAttempt {
   }
 
   /** Buffers {@code writes} and adds them to {@code early}. It checks only their own keys. */
-  Promise<Unit> executeEarlyWrites(EarlyWrites early, WriteSet.Buffered writes) {
+  Promise<Unit> executeEarlyWrites(
+      EarlyWrites early, WriteSet.Buffered writes, boolean areActions) {
+    this.areActions = areActions;
     earlyWrites = early;
     isEarly = true;
     return execute(writes, /* isOptimistic= */ false);
@@ -112,11 +117,31 @@ final class WriteAttempt {
     earlyWrites = early;
     // An expansion must not change the rows that an earlier cascade removes.
     Promise<Unit> expanded =
-        early.needsExpansion(scope.buffer()) || scope.actionLog().needsExpansion(scope.schema())
+        early.needsExpansion(scope.buffer())
             ? state.expandCascades(
                 scope.schema(), scope.buffer().getTombstoneTableIds(), settings.cancellation())
             : Promise.done();
     return expanded.then(_ -> execute(writes, /* isOptimistic= */ false));
+  }
+
+  /** Checks the references and deferrable keys of early {@code puts}, and buffers nothing. */
+  Promise<Unit> checkPuts(List<RowWrite.Put> puts) {
+    return state
+        .prepareWrites(scope.schema(), List.copyOf(puts), settings.cancellation())
+        .then(
+            _ -> {
+              state.getExpander().beginWrites();
+              startPosition = scope.buffer().getSize();
+              var request =
+                  new CheckRequest(
+                      CheckMode.QUEUED_PUTS,
+                      startPosition,
+                      state.getTiming(),
+                      _ -> false,
+                      state.getResources().chains());
+              return runChecks(
+                  ConstraintChecker.createForPuts(scope, request, puts), /* isOptimistic= */ false);
+            });
   }
 
   private Promise<Unit> checkIndexValues(List<RowWrite.Put> puts) {
@@ -147,7 +172,7 @@ final class WriteAttempt {
     startPosition = scope.buffer().getSize();
     scope.buffer().beginStatement();
     return isEarly
-        ? earlyWrites.bufferWrites(scope, writes)
+        ? earlyWrites.bufferWrites(scope, writes, areActions)
         : WriteApplier.applyWrites(scope, earlyWrites, writes);
   }
 

@@ -1,0 +1,303 @@
+package io.kindb.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.execution.RoutineRunner.Firing;
+import io.kindb.transaction.ForeignKeyEvents;
+import io.kindb.transaction.TableAccess;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events that follow the writes of one statement, in PostgreSQL's order. Each write has its
+ * AFTER triggers, by name, and its foreign keys at the position of {@link #FOREIGN_KEY_NAME}. A
+ * referential action is a DELETE or UPDATE of its own: it fires the BEFORE triggers of its rows,
+ * and appends their events to the same queue.
+ */
+public final class TriggerQueue {
+  /** When the foreign keys run. The first two give the same results as the last, more cheaply. */
+  private enum Mode {
+    /** There is no action, and all checks have passed before the first trigger. */
+    CHECKED,
+    /**
+     * The actions are those of deletes, and fire no trigger. Until a trigger uses their tables,
+     * they are left to the end of the statement, where a tombstone can perform them.
+     */
+    POSTPONED,
+    /** Each write's foreign keys run at their turn. */
+    INTERLEAVED
+  }
+
+  private record ActionTarget(int tableId, Set<Integer> assignedColumnIds) {}
+
+  /** Starts the names of PostgreSQL's internal triggers. */
+  private static final String FOREIGN_KEY_NAME = "RI_ConstraintTrigger_";
+
+  /** A firing takes about as long as reading this many rows. */
+  private static final int ROWS_PER_FIRING = 16;
+
+  private final Frame frame;
+  private final RoutineRunner runner;
+  private final Map<ActionTarget, RowTriggers> triggersByTarget = new HashMap<>(0);
+  private final Map<Integer, RowConstraints> constraintsByTableId = new HashMap<>(0);
+
+  /** The firings of the next level. */
+  private List<Firing> firings = new ArrayList<>();
+
+  /** For each of {@link #firings}, the number of writes up to its own. */
+  private IntList writeCounts = new IntArrayList(0);
+
+  private boolean hasTriggeredActions;
+  private Mode mode = Mode.CHECKED;
+  private @Nullable ForeignKeyEvents foreignKeys;
+
+  /** The number of the first writes whose foreign keys precede the current event. */
+  private int dueWriteCount;
+
+  /** The number of the first writes whose foreign keys have run. */
+  private int finishedWriteCount;
+
+  /** Under {@link Mode#POSTPONED}, the tables that the foreign keys change or search. */
+  private final Set<Integer> childTableIds = new HashSet<>(0);
+
+  /** Under {@link Mode#POSTPONED}, the tables in which a new row can satisfy a NO ACTION check. */
+  private final Set<Integer> parentTableIds = new HashSet<>(0);
+
+  TriggerQueue(Frame frame, RoutineRunner runner) {
+    this.frame = frame;
+    this.runner = runner;
+  }
+
+  /** Queues the AFTER triggers of a row that has just been written, if their conditions hold. */
+  Promise<Unit> addFiring(Firing firing) {
+    var selected = new ArrayList<Trigger>(0);
+    return Batches.forEachSerially(
+            firing.triggers(),
+            trigger ->
+                (trigger.isBefore()
+                        ? Promise.of(false)
+                        : runner.testCondition(frame, firing, trigger))
+                    .map(
+                        holds -> {
+                          if (holds) {
+                            selected.add(trigger);
+                          }
+                          return Unit.VALUE;
+                        }))
+        .map(
+            unit -> {
+              if (!selected.isEmpty()) {
+                firings.add(firing.withTriggers(shareTriggerList(selected)));
+                writeCounts.add(getWriteCount());
+              }
+              return unit;
+            });
+  }
+
+  /** The rows count in the transaction's size, so a queued firing adds only its list. */
+  private List<Trigger> shareTriggerList(List<Trigger> triggers) {
+    if (!firings.isEmpty() && firings.getLast().triggers().equals(triggers)) {
+      return firings.getLast().triggers();
+    }
+    frame.reserveMemory((long) Integer.BYTES * triggers.size());
+    return List.copyOf(triggers);
+  }
+
+  /** Declares that the referential actions of the statement's writes may fire a trigger. */
+  void recordTriggeredActions() {
+    // Without a transaction block, this ends the attempt before its first write.
+    getWriteCount();
+    hasTriggeredActions = true;
+  }
+
+  private int getWriteCount() {
+    return frame.getNestedStatements().getWriteCount();
+  }
+
+  /** Runs all events. It must follow the statement's last own write. */
+  Promise<Unit> runEvents() {
+    if (firings.isEmpty() && !hasTriggeredActions) {
+      return Promise.done();
+    }
+    ForeignKeyEvents keys = frame.getNestedStatements().openForeignKeyEvents();
+    foreignKeys = keys;
+    return selectMode(keys)
+        .then(
+            selectedMode -> {
+              mode = selectedMode;
+              return firings.size() > 1 || hasTriggeredActions
+                  ? runner.runWithInsertBatch(frame, this::runLevels)
+                  : runLevels();
+            })
+        .then(_ -> mode == Mode.INTERLEAVED ? keys.finishEvents() : Promise.done())
+        .andFinally(keys::close);
+  }
+
+  private Promise<Mode> selectMode(ForeignKeyEvents keys) {
+    ForeignKeyEvents.Work work = keys.classifyWrites();
+    if (work == ForeignKeyEvents.Work.CHECKS) {
+      return keys.tryApplyWrites().map(isValid -> isValid ? Mode.CHECKED : Mode.INTERLEAVED);
+    }
+    if (work == ForeignKeyEvents.Work.OTHER_ACTIONS || hasTriggeredActions) {
+      return Promise.of(Mode.INTERLEAVED);
+    }
+    var tableIds = new HashSet<Integer>();
+    for (int index = 0; index < getWriteCount(); index++) {
+      TableSchema table = keys.getWrittenTable(index);
+      if (tableIds.add(table.getId())) {
+        childTableIds.addAll(TableAccess.listChildTableIdsOfDelete(table));
+        if (table.getChildEdges().stream()
+            .anyMatch(edge -> edge.getDeleteBehavior() == DeleteBehavior.NO_ACTION)) {
+          parentTableIds.add(table.getId());
+        }
+      }
+    }
+    return Promise.of(Mode.POSTPONED);
+  }
+
+  private Promise<Unit> runLevels() {
+    return Promise.repeatWhile(
+        () -> {
+          List<Firing> levelFirings = firings;
+          IntList levelCounts = writeCounts;
+          firings = new ArrayList<>();
+          writeCounts = new IntArrayList(0);
+          int endCount = getWriteCount();
+          return (mode == Mode.CHECKED ? Promise.done() : requireNonNull(foreignKeys).beginLevel())
+              .then(_ -> fireLevel(levelFirings, levelCounts))
+              .then(_ -> advanceForeignKeys(endCount))
+              .map(_ -> !firings.isEmpty() || getWriteCount() > endCount);
+        });
+  }
+
+  /** As in PostgreSQL, the deferred events of a level precede those of its triggers' statements. */
+  private Promise<Unit> fireLevel(List<Firing> levelFirings, IntList levelCounts) {
+    var projection = new WriteProjection(frame.getNestedStatements(), levelFirings);
+    int[] nextIndex = {0};
+    return frame
+        .forEachIndex(
+            levelFirings.size(),
+            index -> {
+              Firing firing = levelFirings.get(index);
+              List<Trigger> triggers = runner.deferTriggers(frame, firing);
+              if (triggers.size() < firing.triggers().size()) {
+                levelFirings.set(index, firing.withTriggers(triggers));
+              }
+            })
+        .then(
+            _ ->
+                Batches.forEachSerially(
+                    levelFirings,
+                    firing ->
+                        fireAroundForeignKeys(firing, levelCounts.getInt(nextIndex[0]++))
+                            .then(
+                                _ -> {
+                                  projection.recordFiring(firing);
+                                  return frame.getExecution().recordProgress(ROWS_PER_FIRING);
+                                })));
+  }
+
+  private Promise<Unit> fireAroundForeignKeys(Firing firing, int writeCount) {
+    Predicate<Trigger> isEarly = trigger -> trigger.name().compareTo(FOREIGN_KEY_NAME) < 0;
+    return Batches.forEachSerially(
+        firing.triggers(),
+        trigger ->
+            advanceForeignKeys(isEarly.test(trigger) ? writeCount - 1 : writeCount)
+                .then(_ -> runner.fireTrigger(frame, firing, trigger))
+                .map(_ -> Unit.VALUE));
+  }
+
+  /** Makes the foreign keys of the first {@code writeCount} writes due. */
+  private Promise<Unit> advanceForeignKeys(int writeCount) {
+    dueWriteCount = writeCount;
+    return mode == Mode.INTERLEAVED ? runDueEvents() : Promise.done();
+  }
+
+  private Promise<Unit> runDueEvents() {
+    ForeignKeyEvents keys = requireNonNull(foreignKeys);
+    return Promise.repeatWhile(
+        () -> {
+          if (finishedWriteCount == dueWriteCount) {
+            return Promise.of(false);
+          }
+          int writeIndex = finishedWriteCount++;
+          TableSchema table = keys.getWrittenTable(writeIndex);
+          return runner
+              .writeBatchedRows(table)
+              .then(
+                  _ ->
+                      keys.runEvents(
+                          writeIndex,
+                          action -> runAction(action).then(_ -> runner.writeBatchedRows(table))))
+              .then(_ -> frame.getExecution().recordProgress(1))
+              .map(_ -> true);
+        });
+  }
+
+  private Promise<Unit> runAction(ForeignKeyEvents.Action action) {
+    if (action.getRows().isEmpty()) {
+      return Promise.done();
+    }
+    TableSchema table = action.getTable();
+    RowTriggers triggers =
+        triggersByTarget.computeIfAbsent(
+            new ActionTarget(table.getId(), action.getAssignedColumnIds()),
+            target -> new RowTriggers(frame, table, target.assignedColumnIds));
+    return Batches.forEachSerially(
+        action.getRows(),
+        row ->
+            triggers
+                .applyAction(action, row, () -> getConstraints(table))
+                .then(_ -> frame.getExecution().recordProgress(1)));
+  }
+
+  private RowConstraints getConstraints(TableSchema table) {
+    return constraintsByTableId.computeIfAbsent(
+        table.getId(), _ -> runner.bindConstraints(frame, table));
+  }
+
+  /** Must precede each write of an action to {@code table}. */
+  Promise<Unit> prepareActionWrite(TableSchema table) {
+    return runner.writeBatchedRows(table);
+  }
+
+  /** Returns whether a trigger's statements need {@link #prepareStatement}. */
+  public boolean hasPostponedEvents() {
+    return mode == Mode.POSTPONED && dueWriteCount > 0;
+  }
+
+  /**
+   * Runs the postponed foreign keys if a statement of a trigger, or its functions with {@code
+   * effects}, may observe them.
+   */
+  public Promise<Unit> prepareStatement(
+      TableAccess access, @Nullable TableSchema insertTarget, RoutineEffects effects) {
+    TableAccess.Modification modification = access.modification();
+    boolean observesEvents =
+        access.tables().stream().anyMatch(table -> childTableIds.contains(table.getId()))
+            || (modification != null
+                && !Collections.disjoint(
+                    childTableIds, TableAccess.listAffectedTableIds(modification)))
+            || (insertTarget != null && parentTableIds.contains(insertTarget.getId()))
+            || childTableIds.stream().anyMatch(effects::mayUseDirectly);
+    if (!observesEvents) {
+      return Promise.done();
+    }
+    mode = Mode.INTERLEAVED;
+    return runDueEvents();
+  }
+}
