@@ -60,18 +60,29 @@ class PageQueryTest {
   }
 
   @Test
+  void negatedConditionMatchesItsPartialIndex() {
+    client.executeQuery("CREATE INDEX open_cards ON cards (position) WHERE NOT (title = 'done')");
+
+    assertThat(
+            explainQuery("SELECT * FROM cards WHERE NOT (title = 'done') AND position = $1", "1"))
+        .contains("open_cards");
+  }
+
+  @Test
   void preparedStatementFollowsEachPatternOfFilters() {
     client.prepare(
         "search",
         """
         SELECT count(*) FROM cards WHERE ($1::int IS NULL OR id <= $1) AND ($2::int IS NULL OR board_id = $2)
-          AND position >= coalesce($3::int, position) AND ($4::int IS NULL OR title = 't' || $4::text)""");
-    List<String> conditions = List.of("id <= 9", "board_id = 0", "position >= 3", "title = 't2'");
-    List<Long> values = List.of(9L, 0L, 3L, 2L);
+          AND position >= coalesce($3::int, position) AND ($4::int IS NULL OR title = 't' || $4::text)
+          AND ($5::int IS NULL OR EXISTS (SELECT FROM boards b WHERE b.id = board_id AND b.id < $5))""");
+    List<String> conditions =
+        List.of("id <= 9", "board_id = 0", "position >= 3", "title = 't2'", "board_id < 1");
+    List<Long> values = List.of(9L, 0L, 3L, 2L, 1L);
     // There are more patterns than cached variants.
-    for (int pattern = 0; pattern < 32; pattern++) {
+    for (int pattern = 0; pattern < 64; pattern++) {
       var query = new StringBuilder("SELECT count(*) FROM cards WHERE true");
-      var parameters = new Object[4];
+      var parameters = new Object[5];
       for (int index = 0; index < parameters.length; index++) {
         if ((pattern >> index & 1) == 1) {
           parameters[index] = values.get(index);

@@ -23,6 +23,15 @@ public final class SlotTable {
   private final List<LogicalPlan> subplans = new ArrayList<>();
   private final BitSet volatileSubplanIndexes = new BitSet();
 
+  /** Returns a table with the same slots and subplans, to which one optimization adds its own. */
+  public SlotTable copyTable() {
+    var copy = new SlotTable();
+    copy.slots.addAll(slots);
+    copy.subplans.addAll(subplans);
+    copy.volatileSubplanIndexes.or(volatileSubplanIndexes);
+    return copy;
+  }
+
   public BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
     slots.add(slot);
     return new BoundSlot(slots.size() - 1, type, typeModifier);

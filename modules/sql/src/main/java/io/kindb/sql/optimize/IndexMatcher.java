@@ -7,6 +7,7 @@ import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundParameter;
+import io.kindb.sql.logical.ConditionSimplifier;
 import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.logical.Premises;
 import io.kindb.sql.type.SqlType;
@@ -21,7 +22,12 @@ record IndexMatcher(OptimizerContext context, JoinTree.Stored table, Restriction
   /** Returns the restrictions on the key's parts, or null if the index may lack a matching row. */
   @Nullable Restrictions matchIndex(IndexSchema index) {
     BoundIndex bound = context.getIndexes().bindIndex(index.getIndex(), table.range().start());
-    if (!new Premises(restrictions.getConjuncts()).implies(bound.predicate())) {
+    var premises = new Premises(restrictions.getConjuncts());
+    if (!premises.implies(bound.predicate())
+        && !premises.implies(
+            BoundAnd.combine(
+                new ConditionSimplifier(context.getSlots(), context.getGuards())
+                    .simplifyConjuncts(List.of(bound.predicate()))))) {
       return null;
     }
     var columns = new HashMap<BoundExpression, Column>();

@@ -112,6 +112,10 @@ public final class Optimizer {
     return blockPlanner.semiJoins().hasOtherForm(query);
   }
 
+  public SlotTable getSlots() {
+    return context.getSlots();
+  }
+
   /** Returns the guards of a generic plan, and none for another. */
   public List<BoundExpression> listOpenGuards() {
     return context.getGuards().listOpenGuards();

@@ -82,7 +82,11 @@ final class PlanBuilder {
   private Plan optimizePlan(Guards guards) {
     var optimizer =
         new Optimizer(
-            context.getIndexes(), context.getSlots(), context::getSchema, options, guards);
+            context.getIndexes(),
+            context.getSlots().copyTable(),
+            context::getSchema,
+            options,
+            guards);
     if (bound.command() == Command.ANALYZE || bound.command() == Command.VACUUM) {
       return createPlan(
           optimizer,
@@ -166,7 +170,7 @@ final class PlanBuilder {
   /** Omits each form of a semi-join that no condition of a described operator uses. */
   private Collection<Subquery> listUsedSubqueries(
       Optimizer optimizer, PlanDescription root, List<Operator> subplans) {
-    SlotTable slots = context.getSlots();
+    SlotTable slots = optimizer.getSlots();
     var pending =
         new ArrayDeque<>(root.collectConditions().flatMap(slots::findSubqueries).toList());
     for (Slot slot : slots.listSlots()) {
@@ -211,7 +215,7 @@ final class PlanBuilder {
         root,
         subplans,
         LockRows.findSoleReader(root),
-        List.copyOf(context.getSlots().listSlots()),
+        List.copyOf(optimizer.getSlots().listSlots()),
         context.getIndexes().prefersLiterals(),
         context.usesTables(),
         context.changesSettings(),

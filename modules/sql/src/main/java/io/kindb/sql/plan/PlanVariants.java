@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * their operators. It belongs to one event loop.
  */
 public final class PlanVariants {
-  static final int MAX_VARIANT_COUNT = 8;
+  static final int MAX_VARIANT_COUNT = 16;
 
   private final List<BoundExpression> guards;
   private final Function<Guards, Plan> optimizer;
