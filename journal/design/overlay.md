@@ -2,7 +2,7 @@
 
 **Problem.** After [pacing](packets.md), 48 two-core nodes at 50,000 requests/s still sent 5.7 packets a request, and a read took 31 ms. It made four hops
 between nodes, two of them on one of 47 links with 100 messages a second each. Such a link either sends a packet for each message or makes it wait 10 ms.
-[Replication](../../docs/internals/replication.md#a-read) has the rules and the safety argument, and [Performance](../design/earlier-release-figures.md#48-machines) the results.
+[Echoes](echoes.md) have since replaced the witnesses. [Performance](../design/earlier-release-figures.md#48-machines) has the results.
 
 ## The model
 

@@ -33,6 +33,9 @@ class FormatCompatibilityTest {
   private static final Set<String> CODEC_FACTORY_NAMES =
       Set.of(RecordCodec.class.getName(), SealedCodec.class.getName(), RecordFile.class.getName());
 
+  /** Requests that a node refuses, after which their sender takes its slower path. */
+  private static final Set<String> UNSERVED_TYPE_NAMES = Set.of("TermQuery", "TermQuery.Answer");
+
   private static final List<Class<?>> CODED_TYPES = listCodedTypes();
 
   static IntStream listReleasedVersions() {
@@ -44,6 +47,7 @@ class FormatCompatibilityTest {
   void typesKeepTheirLayoutInVersion(int version) throws IOException {
     SortedMap<String, String> expected = FormatDescription.parseLines(readDescription(version));
     SortedMap<String, String> actual = FormatDescription.describeTypes(CODED_TYPES, version);
+    expected.keySet().removeAll(UNSERVED_TYPE_NAMES);
     actual.keySet().retainAll(expected.keySet());
     assertThat(FormatDescription.formatLines(actual))
         .as("version=%d allows only additions that are marked with a later @Since", version)

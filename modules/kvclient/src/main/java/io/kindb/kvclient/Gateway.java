@@ -3,7 +3,6 @@ package io.kindb.kvclient;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.read.ContendedRanges;
 import io.kindb.kvclient.read.SharedRangeBarriers;
-import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
@@ -39,9 +38,8 @@ public record Gateway(
     ClosedTimestamps closedTimestamps,
     AtomicInteger pinCount,
     Map<RetryException.Reason, Long> retryCounts) {
-  public static Gateway create(
-      EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
-    var router = new PartitionRouter(loop, runtime, cluster, followedTerms);
+  public static Gateway create(EventLoop loop, NodeRuntime runtime, ClusterView cluster) {
+    var router = new PartitionRouter(loop, runtime, cluster);
     var roundMonitor = new RoundMonitor(loop, runtime.getClock());
     return new Gateway(
         loop,
@@ -54,7 +52,7 @@ public record Gateway(
         router,
         new Committer(loop, runtime, router, cluster),
         new DescendantCounter(loop),
-        new LockRegistry(loop, router, followedTerms),
+        new LockRegistry(loop, router, runtime.getFollowedTerms()),
         roundMonitor,
         new SharedBarriers(loop, router, cluster, roundMonitor),
         new SharedRangeBarriers(),

@@ -4,13 +4,13 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.FollowedTerms;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Parallel;
@@ -68,7 +68,7 @@ public final class PartitionRouter {
   private final PingLimiter pingLimiter;
   private final SlowRequestLog slowRequestLog = new SlowRequestLog();
   private final NodeClocks nodeClocks;
-  private final ParallelConfirmer parallelConfirmer;
+  private final ReadConfirmer readConfirmer;
   private final ForwardedRows forwardedRows;
   private final RouteRefresher routeRefresher;
   private final IntConsumer redirectListener = this::refreshRoutes;
@@ -84,11 +84,10 @@ public final class PartitionRouter {
   private boolean sweepScheduled;
   private long requestCount;
 
-  public PartitionRouter(
-      EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
+  public PartitionRouter(EventLoop loop, NodeRuntime runtime, ClusterView cluster) {
     network = runtime.getNetwork();
-    parallelConfirmer = new ParallelConfirmer(loop, runtime, cluster);
-    this.followedTerms = followedTerms;
+    readConfirmer = new ReadConfirmer(loop, runtime, cluster);
+    followedTerms = runtime.getFollowedTerms();
     this.loop = loop;
     cancellableWaits = new CancellableWaits(loop);
     this.cluster = cluster;
@@ -96,7 +95,7 @@ public final class PartitionRouter {
     batchDispatcher = new PriorityDispatcher(loop, _ -> WindowSettings.STEP_BATCHES);
     localDispatcher = new PriorityDispatcher(loop, _ -> WindowSettings.PACED_STEPS);
     nodeClocks = new NodeClocks(loop);
-    forwardedRows = new ForwardedRows(loop, this);
+    forwardedRows = new ForwardedRows(loop, runtime, this, readConfirmer);
     routeRefresher = new RouteRefresher(loop, this::getRoute);
     pingLimiter = new PingLimiter(this::getPeerCount);
   }
@@ -334,10 +333,10 @@ public final class PartitionRouter {
     return forwardedRows;
   }
 
-  /** Returns whether a read of the partition would be the first of its batch. */
-  boolean startsNewBatch(int partitionId) {
+  /** Returns whether a read of the partition would be this loop's only one to its node. */
+  boolean isLeaderLinkIdle(int partitionId) {
     int nodeId = findBatchNodeId(partitionId);
-    return nodeId != Network.NO_NODE && !getBatcher(nodeId).hasOpenBatch(partitionId);
+    return nodeId != Network.NO_NODE && getBatcher(nodeId).isIdle();
   }
 
   /** Finds the partition's leader in the background, unless an open request does. */
@@ -534,11 +533,10 @@ public final class PartitionRouter {
           new ReadBatcher(
               loop,
               nodeId,
-              nodeId != network.getLocalNodeId(),
               getActivity(nodeId),
               followedTerms,
               nodeClocks,
-              parallelConfirmer,
+              readConfirmer,
               item -> sendOrRefuse(item.partitionId(), item.request()));
       batchersByNodeId.put(nodeId, batcher);
     }

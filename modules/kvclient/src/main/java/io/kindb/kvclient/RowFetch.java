@@ -61,9 +61,7 @@ public final class RowFetch {
   void setRow(int position, int leaderNodeId, ReadBatch.Answers answers, int index) {
     rows[position] = answers.rows().get(index);
     writtenEarlier[position] =
-        rows[position] != null
-            && index < answers.voteBounds().length
-            && answers.voteBounds()[index] <= earlierClocks.get(leaderNodeId);
+        rows[position] != null && answers.voteBounds()[index] <= earlierClocks.get(leaderNodeId);
     finishRead();
   }
 

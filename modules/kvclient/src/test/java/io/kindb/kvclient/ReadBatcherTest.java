@@ -9,7 +9,12 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
+import io.kindb.partition.protocol.UnconfirmedReads;
+import io.kindb.replication.ReadQuorum;
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.FollowedTerms;
 import io.kindb.runtime.Promise;
+import io.kindb.simulator.runtime.SimulatedProcess;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,12 +59,19 @@ class ReadBatcherTest {
 
   @Test
   void discardsAnAnswerIfTheLocalReplicaLeftTheTermMeanwhile() {
-    cluster.followedTerms.setTerm(1, 7);
-    cluster.followedTerms.setTerm(2, 7);
+    SimulatedProcess process = cluster.getNode(0).getProcess();
+    process.getClusterVersion().observeVersion(ClusterVersion.LATEST, "the test");
+    FollowedTerms followedTerms = process.getFollowedTerms();
+    followedTerms.setTerm(1, 7);
+    followedTerms.setTerm(2, 7);
+    readPartitions(1, 2);
     script =
         batch -> {
-          cluster.followedTerms.setTerm(1, 0);
-          return answerAll(batch);
+          followedTerms.setTerm(1, 0);
+          int partitionId = batch.items().getFirst().partitionId();
+          var quorum = new ReadQuorum(partitionId, 7, 1, new int[] {9}, new long[1]);
+          var reads = new UnconfirmedReads(0, List.of(quorum));
+          return answerAll(batch).map(answers -> answers.withUnconfirmedReads(reads));
         };
     List<byte[]> keys = List.of(Keys.createRelationPrefix(1, 1), Keys.createRelationPrefix(2, 1));
     var fetch = new RowFetch(1, 1, keys, 1 << 10, Int2LongMaps.EMPTY_MAP);
@@ -79,23 +91,6 @@ class ReadBatcherTest {
     assertThat(readPartitions(1)).containsOnly(BATCHED);
   }
 
-  @Test
-  void suspendsFollowerConfirmationAfterATimeout() {
-    script = _ -> new Promise<>();
-    readPartitions(1);
-    var permissions = new ArrayList<Boolean>();
-    script =
-        batch -> {
-          permissions.add(batch.allowsFollowerConfirmation());
-          return answerAll(batch);
-        };
-    for (int waitMillis : List.of(1_000, 3_000)) {
-      cluster.simulation.runFor(waitMillis);
-      readPartitions(1);
-    }
-    assertThat(permissions).containsExactly(false, true);
-  }
-
   private List<PartitionResponse> readPartitions(int... partitionIds) {
     PartitionRouter router = cluster.gateway.router();
     return List.copyOf(
@@ -109,6 +104,8 @@ class ReadBatcherTest {
         new ReadBatch.Answers(
             2,
             batch.items().stream().map(_ -> BATCHED).toList(),
-            batch.rowReads().stream().map(_ -> ABSENT_ROW).toList()));
+            batch.rowReads().stream().map(_ -> ABSENT_ROW).toList(),
+            0,
+            new long[batch.rowReads().size()]));
   }
 }

@@ -2,7 +2,6 @@ package io.kindb.kvclient;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.SchemaRegistry;
-import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
@@ -23,7 +22,6 @@ final class ScriptedCluster implements ClusterView {
 
   final Simulation simulation = new Simulation(1);
   final List<Received> received = new ArrayList<>();
-  final FollowedTerms followedTerms = new FollowedTerms();
   final Gateway gateway;
   int leaderNodeId = 1;
   long pingDelayMillis;
@@ -42,7 +40,7 @@ final class ScriptedCluster implements ClusterView {
           .getMessenger()
           .serve(PartitionRequest.SERVICE, (_, envelope) -> answer(nodeId, envelope));
     }
-    gateway = Gateway.create(gatewayProcess.getEventLoop(0), gatewayProcess, this, followedTerms);
+    gateway = Gateway.create(gatewayProcess.getEventLoop(0), gatewayProcess, this);
   }
 
   SimulatedNode getNode(int nodeId) {

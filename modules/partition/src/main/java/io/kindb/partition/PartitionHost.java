@@ -29,6 +29,7 @@ import io.kindb.partition.leader.read.ReadContext;
 import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.CommitPermitRequest;
+import io.kindb.partition.protocol.ForwardedRead;
 import io.kindb.partition.protocol.LeaderQuery;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -36,7 +37,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.RequestBatch;
-import io.kindb.partition.protocol.TermQuery;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
@@ -62,7 +62,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,14 +73,12 @@ public final class PartitionHost implements StateMachine.Factory {
    * The work that partitions hand to the layers above them.
    *
    * @param catalogRefresher asks the node to fetch the given catalog version
-   * @param followedTerms tells the node's gateways which leaders they can confirm
    * @param commitShares the memory of large commits, for all event loops of the node
    */
   public record Services(
       LongConsumer catalogRefresher,
       TransactionResolver resolver,
       CascadeExecutor cascadeExecutor,
-      FollowedTerms followedTerms,
       DeleteBudget deleteBudget,
       TransactionShares commitShares,
       PrepareRequestBudget requestBudget,
@@ -109,7 +106,6 @@ public final class PartitionHost implements StateMachine.Factory {
   private final ReadContext reads;
   private final CascadeContext cascades;
   private final CommitContext commits;
-  private final FollowedTerms followedTerms;
   private final HolderMonitor holderMonitor;
   private final RowForwarder rowForwarder;
   private final long startTimestamp;
@@ -168,14 +164,13 @@ public final class PartitionHost implements StateMachine.Factory {
             new OutcomeHorizon(runtime.getClock().getRestartTimestamp()),
             new DescendantCounter(loop));
     startTimestamp = runtime.getClock().nextTimestamp();
-    followedTerms = services.followedTerms;
     followerBacklog = new FollowerBacklog(loop);
     changeLogLimiter = new ChangeLogLimiter(runtime, loop, replicasById, services.changeLogSizes);
     staleEntryBudget =
         new StaleEntryStore.Budget(
             computeStaleEntryLimit(runtime.getMemoryBudget().getCapacityBytes()));
     holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
-    rowForwarder = new RowForwarder(loop, runtime.getNetwork(), followedTerms, this::handleBatch);
+    rowForwarder = new RowForwarder(loop, runtime, this::handleBatch);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger()
         .serve(
@@ -183,11 +178,6 @@ public final class PartitionHost implements StateMachine.Factory {
             new RequestBatchHandler(loop.getMessenger(), runtime.getNetwork()));
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
     loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
-    loop.getMessenger()
-        .serve(
-            TermQuery.SERVICE,
-            (_, query) ->
-                Promise.of(new TermQuery.Answer(followedTerms.getTerm(query.partitionId()))));
     loop.getMessenger().serve(LeaderQuery.SERVICE, (_, _) -> Promise.of(listLeaderNodeIds()));
     var commitPermits = new CommitPermitTable(runtime.getMemoryBudget());
     loop.getMessenger()
@@ -195,7 +185,6 @@ public final class PartitionHost implements StateMachine.Factory {
             CommitPermitRequest.SERVICE,
             (_, request) ->
                 Promise.of(commitPermits.updatePermit(request, loop.getMonotonicMillis())));
-    loop.getMessenger().setClaimVerifier(followedTerms::followsAll);
     loop.getMessenger()
         .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));
     loop.schedule(TICK_MILLIS, this::handleTick);
@@ -208,12 +197,8 @@ public final class PartitionHost implements StateMachine.Factory {
     return partitionReplica;
   }
 
-  /**
-   * {@code locator} returns the node to which reads of a partition are forwarded, or {@code
-   * NO_NODE}.
-   */
-  public void setLeaderLocator(IntUnaryOperator locator) {
-    rowForwarder.setLeaderLocator(locator);
+  public void setReplicaSelector(ForwardedRead.ReplicaSelector selector) {
+    rowForwarder.setReplicaSelector(selector);
   }
 
   /** Returns whether this loop holds part of a pinned snapshot. Thread-safe. */
@@ -303,10 +288,6 @@ public final class PartitionHost implements StateMachine.Factory {
 
   CommitContext getCommitContext() {
     return commits;
-  }
-
-  FollowedTerms getFollowedTerms() {
-    return followedTerms;
   }
 
   RetentionClock getRetentionClock() {

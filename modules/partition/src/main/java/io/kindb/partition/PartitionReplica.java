@@ -88,7 +88,8 @@ final class PartitionReplica implements StateMachine {
    * when it can, or after a short timeout, which saves the gateway from polling for the leader.
    */
   @Nullable Promise<Unit> findElectionWait() {
-    if (findLeader() != null || host.getFollowedTerms().getTerm(replica.getGroupId()) != 0) {
+    if (findLeader() != null
+        || host.getContext().runtime().getFollowedTerms().getTerm(replica.getGroupId()) != 0) {
       return null;
     }
     if (electionWait == null || electionWait.isDone()) {
@@ -231,7 +232,6 @@ final class PartitionReplica implements StateMachine {
 
   @Override
   public void onFollowedTermChanged(long term) {
-    host.getFollowedTerms().setTerm(replica.getGroupId(), term);
     if (term != 0) {
       endElectionWait();
     }

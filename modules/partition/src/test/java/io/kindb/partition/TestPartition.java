@@ -25,10 +25,10 @@ import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ChildCount;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.replication.ReadQuorum;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
@@ -82,7 +82,6 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
                 _ -> {},
                 this,
                 this,
-                new FollowedTerms(),
                 new DeleteBudget(process.getMemoryBudget()),
                 new TransactionShares(),
                 new PrepareRequestBudget(process.getMemoryBudget()),
@@ -256,8 +255,8 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
-  public int selectConfirmingFollower(int readerNodeId) {
-    return Network.NO_NODE;
+  public ReadQuorum findReadQuorum() {
+    return null;
   }
 
   @Override

@@ -52,10 +52,7 @@ public interface StateMachine {
    */
   void onLeadershipLost();
 
-  /**
-   * The replica now follows the leader of {@code term}, or none if that is 0. The call precedes
-   * every message that the replica sends in a later term.
-   */
+  /** The replica now follows the leader of {@code term}, or none if that is 0. */
   default void onFollowedTermChanged(long term) {}
 
   /** The replica was removed or is being replaced by a snapshot. It does not lead. */

@@ -7,6 +7,9 @@ package io.kindb.runtime;
  * data.
  */
 public enum ClusterFeature {
+  /** Frames carry {@link Echoes}, by which a gateway confirms the leaders of its reads. */
+  ECHOES(7),
+
   /** A full metadata log keeps the catalog versions of its oldest commands, and so its holds. */
   CATALOG_HISTORY(6),
 

@@ -21,6 +21,8 @@ public interface NodeRuntime {
 
   Network getNetwork();
 
+  FollowedTerms getFollowedTerms();
+
   Disk getDisk();
 
   MemoryBudget getMemoryBudget();

@@ -18,7 +18,6 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.read.BarrierTimestamp;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
-import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.TransferDelay;
@@ -112,26 +111,24 @@ public final class Node implements AutoCloseable {
     startedWithoutImage = schemas.findLatestSchema() == null;
     control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));
     sql = new SqlLayer(runtime, schemas, control);
-    var followedTerms = new FollowedTerms();
     var changeLogSizes = new ChangeLogSizes(runtime.getEventLoops().size());
     var deleteBudget = new DeleteBudget(runtime.getMemoryBudget());
     var commitShares = new TransactionShares();
     var requestBudget = new PrepareRequestBudget(runtime.getMemoryBudget());
     for (EventLoop loop : runtime.getEventLoops()) {
-      Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);
+      Gateway gateway = Gateway.create(loop, runtime, control.getClusterView());
       var services =
           new PartitionHost.Services(
               control::requestCatalog,
               new ParticipantRecovery(gateway),
               new CascadeDriver(gateway),
-              followedTerms,
               deleteBudget,
               commitShares,
               requestBudget,
               changeLogSizes);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
-      partitionHosts.getLast().setLeaderLocator(gateway.router()::findBatchNodeId);
+      partitionHosts.getLast().setReplicaSelector(gateway.router().getForwardedRows());
       gateway.sharedBarriers().serveRequests(BarrierTimestamp.createRunner(gateway));
       gateway.rangeBarriers().serveRequests(gateway);
       engines.add(

@@ -124,7 +124,9 @@ final class RequestGate {
           new ReadBatch.Answers(
               1,
               Collections.nCopies(batch.items().size(), null),
-              Collections.nCopies(batch.rowReads().size(), null)));
+              Collections.nCopies(batch.rowReads().size(), null),
+              0,
+              new long[0]));
     }
     return loop.getMessenger()
         .call(ReadBatch.SERVICE, (int) arguments[1], (int) arguments[2], batch, (long) arguments[4])

@@ -8,7 +8,6 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
-import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.CascadeExecutor;
@@ -91,16 +90,13 @@ final class TestCluster {
   void startNode(int nodeId) {
     SimulatedProcess process = startProcess(getNode(nodeId), nodeId);
     EventLoop loop = process.getEventLoop(0);
-    var followedTerms = new FollowedTerms();
-    Gateway gateway =
-        Gateway.create(cascadeGate.wrapLoop(loop), process, new FixedView(schemas), followedTerms);
+    Gateway gateway = Gateway.create(cascadeGate.wrapLoop(loop), process, new FixedView(schemas));
     AuditWorker.serveSlices(loop, new Auditor(gateway, TestClient.EVALUATOR));
     var services =
         new PartitionHost.Services(
             _ -> {},
             new ParticipantRecovery(gateway),
             createDriver(gateway),
-            followedTerms,
             new DeleteBudget(process.getMemoryBudget()),
             new TransactionShares(),
             new PrepareRequestBudget(process.getMemoryBudget()),
@@ -146,9 +142,7 @@ final class TestCluster {
     view.requestRefresh();
     var gate = new RequestGate();
     return new TestClient(
-        simulation,
-        Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view, new FollowedTerms()),
-        gate);
+        simulation, Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view), gate);
   }
 
   /** Installs the next catalog version on the partitions and retires its predecessor. */

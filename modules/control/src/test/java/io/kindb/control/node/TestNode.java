@@ -16,7 +16,6 @@ import io.kindb.control.ControlOptions;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
-import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
@@ -103,18 +102,16 @@ final class TestNode {
     this.machine = machine;
     process = machine.start();
     control = new ControlNode(process, new ControlOptions(joinAddresses, zone), schemas);
-    var followedTerms = new FollowedTerms();
     var deleteBudget = new DeleteBudget(process.getMemoryBudget());
     var commitShares = new TransactionShares();
     var requestBudget = new PrepareRequestBudget(process.getMemoryBudget());
     for (EventLoop loop : process.getEventLoops()) {
-      Gateway loopGateway = Gateway.create(loop, process, control.getClusterView(), followedTerms);
+      Gateway loopGateway = Gateway.create(loop, process, control.getClusterView());
       var services =
           new PartitionHost.Services(
               control::requestCatalog,
               new ParticipantRecovery(loopGateway),
               new CascadeDriver(loopGateway),
-              followedTerms,
               deleteBudget,
               commitShares,
               requestBudget,

@@ -5,15 +5,21 @@ import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Topic;
 import io.kindb.runtime.codec.RecordCodec;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The read of an entry's row, which the leader of the index sends to the leader of the row for a
- * gateway. No node but the gateway keeps any state for it.
+ * The read of an entry's row, which the leader of the index sends for a gateway to a majority of
+ * the row's replicas. Their leader answers with the row, and each other one with the term that it
+ * follows. No node but the gateway keeps any state for it.
+ *
+ * @param replicaCount the number of recipients, or 0 if the leader has to confirm itself
  */
 @Since(5)
-public record ForwardedRead(int gatewayNodeId, Recipient recipient, ReadBatch.RowRead read)
+public record ForwardedRead(
+    int gatewayNodeId, Recipient recipient, ReadBatch.RowRead read, @Since(7) int replicaCount)
     implements Relayable {
   /** Its shard is the id of the row's partition. */
   public static final Topic<ForwardedRead> TOPIC =
@@ -43,15 +49,33 @@ public record ForwardedRead(int gatewayNodeId, Recipient recipient, ReadBatch.Ro
   /** The gateway's event loop, and a random id of the scan there. */
   public record Recipient(int loopIndex, long scanId) {}
 
-  /** The result of a forwarded read, as a batch of one row. */
+  /** Chooses the recipients of a forwarded read. */
+  public interface ReplicaSelector {
+    /** Returns the presumed leader and then its followers, or no node if no leader is known. */
+    IntList selectReplicas(int partitionId, int gatewayNodeId);
+  }
+
+  /** The term that the process {@code bootId} followed at a forwarded read. */
+  @Since(7)
+  public record FollowerReport(long bootId, long term) {}
+
+  /**
+   * The result of a forwarded read, as a batch of one row.
+   *
+   * @param nodeId the replica that has answered
+   * @param followerReport null unless that replica follows a leader
+   */
   @Since(5)
-  public record Answer(ForwardedRead request, int leaderNodeId, ReadBatch.Answers answers)
+  public record Answer(
+      ForwardedRead request,
+      int nodeId,
+      ReadBatch.Answers answers,
+      @Since(7) @Nullable FollowerReport followerReport)
       implements Relayable {
-    /** To the confirming follower of the answers' claim. */
+    /** From a leader of release 0.5.0, to the follower that has to verify the answers' claim. */
     public static final Topic<Answer> FOLLOWER_TOPIC =
         new Topic<>(31, RecordCodec.create(Answer.class));
 
-    /** To the gateway, once the answers need no further confirmation. */
     public static final Topic<Answer> GATEWAY_TOPIC = new Topic<>(32, FOLLOWER_TOPIC.codec());
 
     @Override

@@ -64,7 +64,7 @@ public record MergedScan(
       items.add(
           new ReadBatch.Item(partitionId, followedTerms[index], scan.withPartition(partitionId)));
     }
-    return new ReadBatch(items, List.of(), /* allowsFollowerConfirmation= */ false);
+    return new ReadBatch(items, List.of(), /* isConfirmedBySender= */ false);
   }
 
   /** {@code responses} are those to {@link #createBatch}. */

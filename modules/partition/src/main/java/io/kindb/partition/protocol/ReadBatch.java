@@ -1,6 +1,5 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
@@ -12,23 +11,24 @@ import org.jspecify.annotations.Nullable;
  * Small reads of the partitions that one event loop is presumed to lead. A batch waits for no
  * writer and follows no redirect: a read that needs either gets no answer, and is sent again alone.
  *
- * @param allowsFollowerConfirmation whether the answers may return through a follower that confirms
- *     the leader
- * @param queriedFollower the follower that the sender asks for its term in the partition of the
- *     only item, or null
+ * @param allowsFollowerConfirmation is ignored, and set only by release 0.5.0
+ * @param queriedFollower likewise
+ * @param isConfirmedBySender whether the answers may have {@link UnconfirmedReads}, instead of
+ *     waiting for rounds
  */
 public record ReadBatch(
     List<Item> items,
     List<RowRead> rowReads,
     boolean allowsFollowerConfirmation,
-    @Since(5) @Nullable QueriedFollower queriedFollower)
+    @Since(5) @Nullable QueriedFollower queriedFollower,
+    @Since(7) boolean isConfirmedBySender)
     implements Relayable {
   /** The service that carries batches. Its shard is the id of one of the partitions. */
   public static final Service<ReadBatch, Answers> SERVICE =
       new Service<>(21, RecordCodec.create(ReadBatch.class), RecordCodec.create(Answers.class));
 
-  public ReadBatch(List<Item> items, List<RowRead> rowReads, boolean allowsFollowerConfirmation) {
-    this(items, rowReads, allowsFollowerConfirmation, null);
+  public ReadBatch(List<Item> items, List<RowRead> rowReads, boolean isConfirmedBySender) {
+    this(items, rowReads, false, null, isConfirmedBySender);
   }
 
   @Override
@@ -36,8 +36,11 @@ public record ReadBatch(
     return true;
   }
 
-  /** The recipient of a {@link TermQuery} that raises its clock to at least {@code timestamp}. */
+  /** Part of the format of release 0.5.0. */
   public record QueriedFollower(int nodeId, long timestamp) {}
+
+  /** Part of the format of release 0.5.0. */
+  public record Claim(int confirmingNodeId, long[] values) {}
 
   /**
    * One read.
@@ -63,13 +66,12 @@ public record ReadBatch(
    * The results in the order of the items and of the row reads, with null for no answer.
    *
    * @param loopCount the node's event loops, by which the sender groups its next reads
-   * @param claim the terms that a confirming follower must follow for the results to be valid (I6),
-   *     or null
+   * @param claim is ignored, and set only by release 0.5.0
    * @param clock a value of the node's clock, or 0
    * @param voteBounds empty, or for each row a value that the node's clock had not passed when the
    *     last write of that row got its vote
-   * @param requiredTerm the term that the queried follower must report for the result to be valid
-   *     (I6), or 0
+   * @param requiredTerm as {@code claim}
+   * @param unconfirmedReads what the sender must confirm before it uses any result, or null
    */
   public record Answers(
       int loopCount,
@@ -78,17 +80,20 @@ public record ReadBatch(
       @Nullable Claim claim,
       @Since(5) long clock,
       @Since(5) long[] voteBounds,
-      @Since(5) long requiredTerm)
-      implements FollowerConfirmed {
+      @Since(5) long requiredTerm,
+      @Since(7) @Nullable UnconfirmedReads unconfirmedReads) {
     public Answers(
         int loopCount,
         List<@Nullable PartitionResponse> responses,
-        List<@Nullable StoredRow> rows) {
-      this(loopCount, responses, rows, null, 0, new long[0], 0);
+        List<@Nullable StoredRow> rows,
+        long clock,
+        long[] voteBounds) {
+      this(loopCount, responses, rows, null, clock, voteBounds, 0, null);
     }
 
-    public Answers withClaim(@Nullable Claim newClaim) {
-      return new Answers(loopCount, responses, rows, newClaim, clock, voteBounds, requiredTerm);
+    /** Returns these results with the condition {@code reads}, and without a claim. */
+    public Answers withUnconfirmedReads(@Nullable UnconfirmedReads reads) {
+      return new Answers(loopCount, responses, rows, null, clock, voteBounds, 0, reads);
     }
   }
 }

@@ -1,11 +1,13 @@
 package io.kindb.replication.host;
 
+import io.kindb.replication.ReadQuorum;
 import io.kindb.replication.raft.CatchUp;
 import io.kindb.replication.raft.LogEntry;
 import io.kindb.replication.raft.RaftContext;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.snapshot.DiskPriority;
 import io.kindb.replication.store.GroupJournal;
+import io.kindb.runtime.HybridClock;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,27 @@ final class ReplicaEffects implements RaftContext {
   @Override
   public long getBootId() {
     return services.node.identity().getBootId();
+  }
+
+  @Override
+  public long getPeerBootId(int nodeId) {
+    return services.links.getPeerBootId(nodeId);
+  }
+
+  @Override
+  public void passTimestampCeiling(Runnable action) {
+    HybridClock clock = services.node.runtime().getClock();
+    long ceiling = clock.nextTimestamp() + ReadQuorum.CEILING_LEAD;
+    services.loop.schedule(ReadQuorum.CEILING_LEAD_MILLIS, () -> raiseClock(ceiling, action));
+  }
+
+  /** The loop does not wait for the disk, if the clock's durable bound has to rise first. */
+  private void raiseClock(long timestamp, Runnable action) {
+    if (services.node.runtime().getClock().tryObserveTimestamp(timestamp)) {
+      replica.updateRaft(_ -> action.run());
+    } else {
+      services.loop.schedule(1, () -> raiseClock(timestamp, action));
+    }
   }
 
   @Override

@@ -79,6 +79,7 @@ public final class ReplicationNode implements AutoCloseable {
             factory,
             this::invalidate);
     identity = store.identity();
+    runtime.getFollowedTerms().setBootId(identity.getBootId());
     diskMonitor = new DiskMonitor(services, overdraftFile);
     monitor = new PeerMonitor(runtime, options, store, storage, this::handleRollback);
     hosts =

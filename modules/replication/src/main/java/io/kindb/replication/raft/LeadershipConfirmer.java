@@ -1,7 +1,7 @@
 package io.kindb.replication.raft;
 
-import io.kindb.runtime.Network;
-import java.util.function.IntToLongFunction;
+import io.kindb.replication.ReadQuorum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that a leader's term was current at some moment after a read began (ReadIndex).
@@ -39,13 +39,10 @@ public final class LeadershipConfirmer {
     return peer != null && peer.isVoter && members.getRequiredPeerCount() <= 1;
   }
 
-  /** Returns the cheapest peer that forms a majority with the leader, or {@code NO_NODE}. */
-  public int selectConfirmingFollower(IntToLongFunction costByNodeId) {
-    MemberProgress follower =
-        members.getRequiredPeerCount() == 1
-            ? members.findCheapestPeer(MemberProgress::isFollowing, costByNodeId)
-            : null;
-    return follower == null ? Network.NO_NODE : follower.nodeId;
+  /** Returns null if the reachable voters are no majority. */
+  public @Nullable ReadQuorum findReadQuorum() {
+    ReadQuorum quorum = members.getReadQuorum();
+    return quorum.nodeIds().length < quorum.requiredCount() ? null : quorum;
   }
 
   public long getConfirmedRound() {

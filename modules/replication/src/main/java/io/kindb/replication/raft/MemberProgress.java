@@ -156,11 +156,6 @@ final class MemberProgress {
     return isVoter && !isSuspect() && mode == Mode.PIPELINING && isReachable();
   }
 
-  /** Returns whether the member is a voter that has accepted an append of this leader. */
-  boolean isFollowing() {
-    return canCommitEntries() && matchIndex > 0;
-  }
-
   private void sendCommitNotice() {
     if (mode == Mode.PIPELINING && isNoticeDue()) {
       sentCommitIndex = log.getCommitIndex();

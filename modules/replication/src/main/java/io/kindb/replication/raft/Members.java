@@ -3,8 +3,9 @@ package io.kindb.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.Configuration;
+import io.kindb.replication.ReadQuorum;
+import java.util.Arrays;
 import java.util.SortedSet;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class Members {
   private MemberProgress[] peers = {};
   private Configuration configuration;
   private int totalVoterCount;
+  private @Nullable ReadQuorum readQuorum;
 
   Members(RaftState state) {
     this.state = state;
@@ -47,6 +49,26 @@ final class Members {
     return configuration.voters().size() / 2 + (local.isVoter ? 0 : 1);
   }
 
+  /** Returns the reachable voters, which may be fewer than a majority needs. */
+  ReadQuorum getReadQuorum() {
+    if (readQuorum == null) {
+      int[] nodeIds =
+          Arrays.stream(peers)
+              .filter(peer -> peer.isVoter && peer.isReachable())
+              .mapToInt(peer -> peer.nodeId)
+              .toArray();
+      long[] bootIds = Arrays.stream(nodeIds).mapToLong(state.context::getPeerBootId).toArray();
+      readQuorum =
+          new ReadQuorum(state.groupId, state.getTerm(), getRequiredPeerCount(), nodeIds, bootIds);
+    }
+    return readQuorum;
+  }
+
+  /** Must follow each change of the configuration, and of a link to a member. */
+  void discardReadQuorum() {
+    readQuorum = null;
+  }
+
   /**
    * Returns whether a majority of {@code voters} can acknowledge entries. A suspect cannot while it
    * waits for the commit of its {@link Rejoin}, which a first entry of a term does not need.
@@ -70,6 +92,7 @@ final class Members {
     peers = nodeIds.stream().map(this::findOrCreatePeer).toArray(MemberProgress[]::new);
     configuration = state.log.getLatestConfiguration();
     totalVoterCount = configuration.voters().size();
+    discardReadQuorum();
     local.isVoter = configuration.isVoter(local.nodeId);
     for (MemberProgress peer : peers) {
       peer.isVoter = configuration.isVoter(peer.nodeId);
@@ -103,15 +126,10 @@ final class Members {
 
   /** Returns the reachable peer with the lowest cost among those that satisfy {@code filter}. */
   @Nullable MemberProgress findCheapestPeer(Predicate<MemberProgress> filter) {
-    return findCheapestPeer(filter, state.context::getPeerCost);
-  }
-
-  @Nullable MemberProgress findCheapestPeer(
-      Predicate<MemberProgress> filter, IntToLongFunction costByNodeId) {
     MemberProgress cheapest = null;
     long lowestCost = Long.MAX_VALUE;
     for (MemberProgress peer : peers) {
-      long cost = filter.test(peer) ? costByNodeId.applyAsLong(peer.nodeId) : Long.MAX_VALUE;
+      long cost = filter.test(peer) ? state.context.getPeerCost(peer.nodeId) : Long.MAX_VALUE;
       if (cost < lowestCost) {
         cheapest = peer;
         lowestCost = cost;

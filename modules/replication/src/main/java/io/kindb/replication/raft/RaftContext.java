@@ -25,6 +25,16 @@ public interface RaftContext {
   /** Returns the id of this process, which no other boot of the store has. */
   long getBootId();
 
+  /** Returns the id of the process of a peer that is reachable. */
+  long getPeerBootId(int nodeId);
+
+  /**
+   * Raises the clock above the {@linkplain io.kindb.replication.ReadQuorum#CEILING_LEAD timestamp
+   * ceilings} of the voters that have just elected this replica. Then runs {@code action}, as an
+   * event of the replica.
+   */
+  void passTimestampCeiling(Runnable action);
+
   /** Starts to record durably that this replica has detected a divergence. */
   void persistDivergence();
 

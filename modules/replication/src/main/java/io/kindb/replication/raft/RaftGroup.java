@@ -193,6 +193,7 @@ public final class RaftGroup {
 
   /** The peer may have restarted and has missed messages, so a leader probes it from scratch. */
   public void handlePeerUp(int nodeId) {
+    handleLinkChange(nodeId);
     MemberProgress peer = findPeer(nodeId);
     if (peer != null) {
       peer.forgetLog();
@@ -203,6 +204,7 @@ public final class RaftGroup {
   }
 
   public void handlePeerDown(int nodeId) {
+    handleLinkChange(nodeId);
     MemberProgress peer = findPeer(nodeId);
     if (peer != null) {
       peer.resetToProbing();
@@ -246,6 +248,16 @@ public final class RaftGroup {
     abandonLeader();
   }
 
+  /** The peer's next process may have an old disk, and so an earlier clock. */
+  private void handleLinkChange(int nodeId) {
+    if (state.getPredecessorNodeId() == nodeId) {
+      state.setPredecessorNodeId(Network.NO_NODE);
+    }
+    if (leader != null) {
+      leader.handleLinkChange();
+    }
+  }
+
   private void handleCurrentMessage(int source, RaftMessage message) {
     switch (message) {
       case Append append -> followLeader(source).handleAppend(append);
@@ -272,6 +284,7 @@ public final class RaftGroup {
       case TimeoutNow _ -> {
         if (leader == null && election.startVote()) {
           follower = null;
+          state.setPredecessorNodeId(source);
         }
       }
       case LeaderQuery _ -> {

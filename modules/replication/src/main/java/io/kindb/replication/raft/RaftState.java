@@ -27,6 +27,7 @@ final class RaftState {
   private long term;
   private int votedForNodeId;
   private long reservedEpoch;
+  private int predecessorNodeId;
 
   RaftState(int groupId, int localNodeId, RaftContext context, RaftGroup.InitialState initial) {
     this.groupId = groupId;
@@ -54,9 +55,21 @@ final class RaftState {
         votedForNodeId,
         term,
         groupId);
+    predecessorNodeId = Network.NO_NODE;
     term = newTerm;
     votedForNodeId = nodeId;
     context.persistVote(term, nodeId);
+  }
+
+  /**
+   * Returns the leader whose transfer began the current term at this replica, or {@code NO_NODE}.
+   */
+  int getPredecessorNodeId() {
+    return predecessorNodeId;
+  }
+
+  void setPredecessorNodeId(int nodeId) {
+    predecessorNodeId = nodeId;
   }
 
   long getKnownEpoch() {

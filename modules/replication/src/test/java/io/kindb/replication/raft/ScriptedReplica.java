@@ -5,6 +5,7 @@ import io.kindb.runtime.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A Raft core whose peers are played by a test. Its disk syncs when the test says so. */
@@ -18,6 +19,7 @@ final class ScriptedReplica implements RaftContext {
   final List<Integer> slowNodeIds = new ArrayList<>();
   boolean areFramesCostly;
   boolean arePeersReachable = true;
+  Consumer<Runnable> ceilingHandler = Runnable::run;
   private final List<Sent> sentMessages = new ArrayList<>();
   private final List<Sent> unsyncedMessages = new ArrayList<>();
   private final RandomGenerator random;
@@ -149,6 +151,16 @@ final class ScriptedReplica implements RaftContext {
   @Override
   public long getBootId() {
     return bootId;
+  }
+
+  @Override
+  public long getPeerBootId(int nodeId) {
+    return nodeId;
+  }
+
+  @Override
+  public void passTimestampCeiling(Runnable action) {
+    ceilingHandler.accept(action);
   }
 
   @Override

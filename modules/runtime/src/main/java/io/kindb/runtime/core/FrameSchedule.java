@@ -46,11 +46,13 @@ final class FrameSchedule {
     this.flush = flush;
   }
 
-  synchronized void recordMessage(EventLoop senderLoop, boolean isDeferrable, int newQueuedBytes) {
+  /** An empty message only asks for a frame, and so counts only as the first urgent one. */
+  synchronized void recordMessage(
+      EventLoop senderLoop, boolean isDeferrable, boolean isEmpty, int newQueuedBytes) {
     if ((queuedBytes == 0 || (!isDeferrable && urgentMessageCount == 0)) && monitor.isPacing()) {
       waitStartNanos = senderLoop.getMonotonicNanos();
     }
-    urgentMessageCount += isDeferrable ? 0 : 1;
+    urgentMessageCount += isDeferrable || (isEmpty && urgentMessageCount > 0) ? 0 : 1;
     queuedBytes = newQueuedBytes;
   }
 

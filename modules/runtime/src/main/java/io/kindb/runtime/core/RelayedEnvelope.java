@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request or a response that travels through other nodes.
  *
- * @param claim what the recipient must verify before it forwards this response, or null
+ * @param claim null, except from a node of release 0.5.0: pairs of a group and a term that the
+ *     recipient must follow to forward this response
  * @param envelope an {@link Envelope} after its format version
  */
 record RelayedEnvelope(

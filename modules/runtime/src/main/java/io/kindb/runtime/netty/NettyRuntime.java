@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.FollowedTerms;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.core.AddressBook;
 import io.kindb.runtime.core.BoundedHybridClock;
 import io.kindb.runtime.core.CongestionMonitor;
 import io.kindb.runtime.core.NodeContext;
+import io.kindb.runtime.core.PeerEchoes;
 import io.kindb.runtime.core.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -44,6 +46,8 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   private final LoopGroup ioGroup;
   private final TcpTransport transport;
   private final CongestionMonitor congestionMonitor = new CongestionMonitor();
+  private final FollowedTerms followedTerms = new FollowedTerms();
+  private final PeerEchoes peerEchoes = new PeerEchoes();
   private final List<EventLoop> loops;
 
   /** Chosen because it wakes the most recently used thread, whose caches are warm. */
@@ -122,6 +126,16 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   @Override
   public List<EventLoop> getEventLoops() {
     return loops;
+  }
+
+  @Override
+  public FollowedTerms getFollowedTerms() {
+    return followedTerms;
+  }
+
+  @Override
+  public PeerEchoes getPeerEchoes() {
+    return peerEchoes;
   }
 
   @Override

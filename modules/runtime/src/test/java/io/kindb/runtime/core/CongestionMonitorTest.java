@@ -31,7 +31,7 @@ class CongestionMonitorTest {
                 (_, _, _) -> nowNanos);
     for (int window = 0; window < 20; window++) {
       for (int count = 0; count < messagesPerSecond / 10; count++) {
-        schedule.recordMessage(loop, /* isDeferrable= */ false, 100);
+        schedule.recordMessage(loop, /* isDeferrable= */ false, /* isEmpty= */ false, 100);
         schedule.recordFlush(nowNanos);
       }
       nowNanos += WINDOW_NANOS;

@@ -1,5 +1,6 @@
 package io.kindb.simulator.runtime;
 
+import io.kindb.runtime.Echoes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.NodeAddress;
@@ -8,7 +9,6 @@ import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
 import java.util.OptionalInt;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 
 /**
  * Delays the calls that a loop serves, and reports them to the simulation's {@link CallObserver}.
@@ -63,13 +63,8 @@ record ObservedMessenger(
   }
 
   @Override
-  public void setClaimVerifier(Predicate<long[]> verifier) {
-    delegate.setClaimVerifier(verifier);
-  }
-
-  @Override
-  public long estimateDelayNanos(int viaNodeId, int destinationNodeId) {
-    return delegate.estimateDelayNanos(viaNodeId, destinationNodeId);
+  public Echoes getEchoes() {
+    return delegate.getEchoes();
   }
 
   @Override

@@ -3,12 +3,14 @@ package io.kindb.simulator.runtime;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.FollowedTerms;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.core.AddressBook;
 import io.kindb.runtime.core.BoundedHybridClock;
 import io.kindb.runtime.core.CongestionMonitor;
 import io.kindb.runtime.core.NodeContext;
+import io.kindb.runtime.core.PeerEchoes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -26,6 +28,8 @@ public final class SimulatedProcess implements NodeContext {
   private final MemoryBudget memoryBudget;
   private final ClusterVersion clusterVersion;
   private final CongestionMonitor congestionMonitor = new CongestionMonitor();
+  private final FollowedTerms followedTerms = new FollowedTerms();
+  private final PeerEchoes peerEchoes = new PeerEchoes();
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<Runnable> unfinishedBlockingWork = new ArrayList<>();
   private final List<Runnable> tasksOnResume = new ArrayList<>();
@@ -86,6 +90,16 @@ public final class SimulatedProcess implements NodeContext {
   @Override
   public Disk getDisk() {
     return disk;
+  }
+
+  @Override
+  public FollowedTerms getFollowedTerms() {
+    return followedTerms;
+  }
+
+  @Override
+  public PeerEchoes getPeerEchoes() {
+    return peerEchoes;
   }
 
   @Override

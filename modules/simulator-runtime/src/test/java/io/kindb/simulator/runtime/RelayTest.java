@@ -3,38 +3,31 @@ package io.kindb.simulator.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
-import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.codec.RecordCodec;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 calls node 2. Nodes 3 and 4 are replication peers of both. A hop takes 5 ms. */
 class RelayTest {
-  public record Request(
-      boolean isRelayable, int confirmingNodeId, int responseBytes, byte[] padding)
+  public record Request(boolean isRelayable, int responseBytes, byte[] padding)
       implements Relayable {}
 
-  public record Response(FollowerConfirmed.@Nullable Claim claim, byte[] padding)
-      implements FollowerConfirmed {}
+  public record Response(byte[] padding) {}
 
   private static final Service<Request, Response> SERVICE =
       new Service<>(1, RecordCodec.create(Request.class), RecordCodec.create(Response.class));
   private static final int NODE_COUNT = 4;
   private static final int HOP_MILLIS = 5;
-  private static final long CLAIMED_VALUE = 7;
-  private static final Request DIRECT = new Request(false, 0, 0, new byte[0]);
-  private static final Request RELAYABLE = new Request(true, 0, 0, new byte[0]);
-  private static final Request FOLLOWER_CONFIRMED = new Request(false, 3, 0, new byte[0]);
+  private static final Request DIRECT = new Request(false, 0, new byte[0]);
+  private static final Request RELAYABLE = new Request(true, 0, new byte[0]);
 
   private final Simulation simulation = new Simulation(1);
   private final List<Integer> callerNodeIds = new ArrayList<>();
@@ -90,8 +83,8 @@ class RelayTest {
   @Test
   void largeRequestOrResponseIsDirect() {
     startPacing();
-    assertThat(countHops(new Request(true, 0, 0, new byte[10_000]))).isEqualTo(2);
-    assertThat(countHops(new Request(true, 0, 10_000, new byte[0]))).isEqualTo(3);
+    assertThat(countHops(new Request(true, 0, new byte[10_000]))).isEqualTo(2);
+    assertThat(countHops(new Request(true, 10_000, new byte[0]))).isEqualTo(3);
   }
 
   @Test
@@ -128,39 +121,16 @@ class RelayTest {
   }
 
   @Test
-  void responseReturnsThroughItsFollowerToTheCallingLoop() {
-    getMessenger(3, 0).setClaimVerifier(claim -> claim[0] == CLAIMED_VALUE);
-    assertThat(countHops(FOLLOWER_CONFIRMED)).isEqualTo(3);
-  }
-
-  @Test
-  void refusedClaimFailsTheCall() {
-    getMessenger(3, 0).setClaimVerifier(_ -> false);
-    assertThatThrownBy(() -> countHops(FOLLOWER_CONFIRMED))
-        .isInstanceOf(UnreachableException.class)
-        .hasMessageContaining("the confirming follower nodeId=3 has refused");
-  }
-
-  @Test
-  void followerHasPassedTheClockOfTheResponderWhenItVerifies() {
-    long timestamp = getNode(2).getProcess().getClock().nextTimestamp() + (1L << 32);
-    getNode(2).getProcess().getClock().observeTimestamp(timestamp);
-    getMessenger(3, 0)
-        .setClaimVerifier(_ -> getNode(3).getProcess().getClock().nextTimestamp() > timestamp);
-    assertThat(simulation.await(call(2, FOLLOWER_CONFIRMED)).claim()).isNotNull();
-  }
-
-  @Test
   void responseForAnEarlierProcessEndsNoCall() {
-    getMessenger(3, 0).setClaimVerifier(_ -> true);
-    getNode(3).pause();
-    call(2, FOLLOWER_CONFIRMED).onComplete((_, _) -> {});
+    startPacing();
+    getNode(2).pause();
+    call(2, RELAYABLE).onComplete((_, _) -> {});
     simulation.runFor(4 * HOP_MILLIS);
     getNode(1).kill();
     startProcess(1);
     getNode(4).pause();
     Promise<Response> unansweredCall = call(4, DIRECT);
-    getNode(3).resume();
+    getNode(2).resume();
     assertThatThrownBy(() -> simulation.await(unansweredCall)).hasMessageContaining("timeout");
   }
 
@@ -176,11 +146,7 @@ class RelayTest {
 
   private Promise<Response> handleRequest(int sourceNodeId, Request request) {
     callerNodeIds.add(sourceNodeId);
-    FollowerConfirmed.Claim claim =
-        request.confirmingNodeId == 0
-            ? null
-            : new FollowerConfirmed.Claim(request.confirmingNodeId, new long[] {CLAIMED_VALUE});
-    return Promise.of(new Response(claim, new byte[request.responseBytes]));
+    return Promise.of(new Response(new byte[request.responseBytes]));
   }
 
   private void startPacing() {

@@ -5,20 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.replication.ReadQuorum;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads that are confirmed beside the read, or forwarded by the leader of an index. */
+/** Reads that the gateway confirms by echoes, at a leader that has a successor or soon gets one. */
 class DeposedLeaderReadTest {
+  private record ObservedRead(
+      SimulatedNode leader, ReadQuorum quorum, PartitionResponse.Rows rows) {}
+
   private static final int NODE_COUNT = 8;
   private static final int ROW_COUNT = 32;
 
@@ -64,38 +70,71 @@ class DeposedLeaderReadTest {
     }
   }
 
-  /** The follower's clock, and so a successor's, need not pass a later timestamp. */
-  @Test
-  void delegatedReadHoldsAtTheTimestampOfItsQuery() {
-    var requiredTerms = new ArrayList<Long>();
+  /** The leader's clock is ahead of its followers' by less than their ceiling, or by more. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 2_000})
+  void successorVotesAboveTheTimestampOfAConfirmedRead(int leadMillis) {
+    var reads = new ArrayList<ObservedRead>();
     simulation.addCallObserver(
-        (_, _, request, response) -> {
-          if (request instanceof ReadBatch batch
-              && batch.queriedFollower() != null
+        (node, _, request, response) -> {
+          if (request instanceof ReadBatch
               && response.isDone()
               && response.getValue() instanceof ReadBatch.Answers answers
+              && answers.unconfirmedReads() != null
               && answers.responses().getFirst() instanceof PartitionResponse.Rows rows) {
-            requiredTerms.add(answers.requiredTerm());
-            if (answers.requiredTerm() != 0) {
-              assertThat(rows.timestamp())
-                  .isLessThanOrEqualTo(batch.queriedFollower().timestamp())
-                  .isGreaterThanOrEqualTo(RowCodec.getVersion(rows.values().getFirst()));
-            }
+            reads.add(
+                new ObservedRead(node, answers.unconfirmedReads().quorums().getFirst(), rows));
           }
         });
+    // No wall clock then reaches the hybrid clocks, which rise only by messages.
+    cluster.getMachine(0).jumpClock(3_600_000);
+    simulation.runFor(1_000);
+    cluster.getMachine(0).jumpClock(-3_600_000);
+    for (int id = 1; id <= 4; id++) {
+      simulation.runFor(20_000);
+      String query = "SELECT value FROM counters WHERE id = " + id;
+      writer.query(query);
+      writer.query(query);
+      ObservedRead earlierRead = reads.getLast();
+      List<Integer> otherIndexes = listNodesWithoutReplica(earlierRead);
+      SimulatedConnection reader = cluster.connect(otherIndexes.getFirst());
+      reader.query(query);
+      reader.query(query);
 
-    for (int count = 0; count < 10 * ROW_COUNT; count++) {
-      String condition = " WHERE id = " + (1 + count % ROW_COUNT);
-      cluster.getMachine(0).jumpClock(100);
-      writer.query("UPDATE counters SET value = " + count + condition);
-      SimulatedConnection reader = cluster.connect(1 + count % (NODE_COUNT - 1));
-      for (int repetition = 0; repetition < 2; repetition++) {
-        assertThat(reader.query("SELECT value FROM counters" + condition))
-            .hasToString("[[" + count + "]]");
+      SimulatedNode gateway = cluster.getMachine(otherIndexes.getFirst());
+      for (SimulatedNode node : simulation.getNodes()) {
+        if (!node.equals(gateway)) {
+          simulation.getNetwork().block(earlierRead.leader, node);
+        }
       }
-    }
+      HybridClock leaderClock = earlierRead.leader.getProcess().getClock();
+      leaderClock.observeTimestamp(
+          leaderClock.nextTimestamp() + ((1_000L * leadMillis) << HybridClock.LOGICAL_BITS));
+      simulation.await(
+          reader.execute(query).andFinally(() -> simulation.getNetwork().isolate(gateway)));
+      assertThat(reads.getLast().leader).isEqualTo(earlierRead.leader);
+      long readTimestamp = reads.getLast().rows.timestamp();
 
-    assertThat(requiredTerms).contains(0L).anyMatch(term -> term != 0);
+      simulation.getNetwork().isolate(earlierRead.leader);
+      SimulatedConnection laterWriter = cluster.connect(otherIndexes.getLast());
+      laterWriter.query("UPDATE counters SET value = 1 WHERE id = " + id);
+      simulation.runFor(1_000);
+      laterWriter.query(query);
+      assertThat(reads.getLast().leader).isNotEqualTo(earlierRead.leader);
+      assertThat(RowCodec.getVersion(reads.getLast().rows.values().getFirst()))
+          .isGreaterThan(readTimestamp);
+      simulation.getNetwork().heal();
+    }
+  }
+
+  private List<Integer> listNodesWithoutReplica(ObservedRead read) {
+    return IntStream.range(0, NODE_COUNT)
+        .filter(index -> !cluster.getMachine(index).equals(read.leader))
+        .filter(
+            index ->
+                IntStream.of(read.quorum.nodeIds()).noneMatch(id -> id == cluster.getNodeId(index)))
+        .boxed()
+        .toList();
   }
 
   /** Reads each row through each node. The reads overlap, but share no batch. */
