@@ -26,8 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 /**
- * A Flyway migration of the table {@code tasks}, while the mix reads, writes and cascades through
- * it. {@code -Dkindb.taskCount=200000} runs it at full size.
+ * Migrations of the table {@code tasks}, by Flyway and in batches, while the mix reads, writes and
+ * cascades through it. {@code -Dkindb.taskCount=200000} runs it at full size.
  */
 @Timeout(900)
 class FlywayMigrationTest {
@@ -87,11 +87,8 @@ class FlywayMigrationTest {
 
   @Test
   void failedMigrationLeavesNothingAndSucceedsLaterWithoutFailingOtherRequests() throws Exception {
-    var database =
-        Database.createLocal(
-            IntStream.range(0, 3).mapToObj(index -> cluster.getAddress(index).toString()).toList());
     var phases = new LinkedHashMap<String, Interval>();
-    try (var mix = new Mix(database, new MixSettings(Share.ALL, 32, 1, List.of()))) {
+    try (var mix = createMix()) {
       try (Traffic traffic = mix.startTraffic(REQUESTS_PER_SECOND)) {
         // Long enough at full size for the nodes to compile their code.
         Thread.sleep(TASK_COUNT / 10);
@@ -111,6 +108,64 @@ class FlywayMigrationTest {
     cluster.assertClean();
   }
 
+  /** The first recipe of docs/migrations.md. A default replaces the code that sets the column. */
+  @Test
+  void backfillInBatchesFailsNoRequest() throws Exception {
+    cluster.execute("CREATE TABLE priorities (id integer PRIMARY KEY)");
+    cluster.execute("INSERT INTO priorities SELECT generate_series(0, 100)");
+
+    try (var mix = createMix()) {
+      Interval migration;
+      try (Traffic traffic = mix.startTraffic(REQUESTS_PER_SECOND)) {
+        Thread.sleep(TASK_COUNT / 10);
+        migration = traffic.startInterval();
+        cluster.execute("ALTER TABLE tasks ADD priority_id integer");
+        cluster.execute("ALTER TABLE tasks ALTER priority_id SET DEFAULT 100");
+        fillInBatches();
+        cluster.execute(
+            "ALTER TABLE tasks ALTER priority_id SET NOT NULL, ADD FOREIGN KEY (priority_id) REFERENCES priorities");
+        cluster.execute("CREATE INDEX ON tasks (priority_id, id)");
+      }
+      assertNoRequestFailed("Migration in batches", migration.createReport());
+      assertThat(mix.verifyContents().violations()).isEmpty();
+    }
+
+    assertThat(
+            cluster.queryNumbers(
+                1, "SELECT count(*) FROM tasks WHERE priority_id NOT IN (100, abs(id % 100))"))
+        .containsExactly(0L);
+    assertThat(
+            cluster
+                .queryNumbers(1, "SELECT count(*) FROM tasks WHERE priority_id < 100")
+                .getFirst())
+        .isGreaterThan(TASK_COUNT / 2);
+    cluster.assertClean();
+  }
+
+  private void fillInBatches() throws SQLException {
+    String batch =
+        """
+        WITH filled AS (
+          UPDATE tasks SET priority_id = abs(id %% 100)
+          WHERE id IN (SELECT id FROM tasks WHERE priority_id IS NULL LIMIT %d) RETURNING 1)
+        SELECT count(*) FROM filled"""
+            .formatted(Math.min(1_000, TASK_COUNT / 10));
+    for (boolean hasRows = true; hasRows; ) {
+      try {
+        hasRows = cluster.queryNumbers(0, batch).getFirst() > 0;
+      } catch (SQLException error) {
+        assertThat(error.getSQLState()).as(error.getMessage()).isIn("40001", "40P01");
+      }
+    }
+  }
+
+  private Mix createMix() throws SQLException, InterruptedException {
+    var database =
+        Database.createLocal(
+            IntStream.range(0, 3).mapToObj(index -> cluster.getAddress(index).toString()).toList());
+    return new Mix(database, new MixSettings(Share.ALL, 32, 1, List.of()));
+  }
+
   private static void assertNoRequestFailed(String phaseName, MixReport report) {
     LoggerFactory.getLogger(FlywayMigrationTest.class)
         .info("{}:\n{}", phaseName, report.formatText());
@@ -119,7 +174,7 @@ class FlywayMigrationTest {
     assertThat(report.events().unknownOutcomes()).as(report.formatText()).isZero();
   }
 
-  /** Only the tasks that the mix inserted after the UPDATE began have no priority. */
+  /** Only the tasks that the mix inserted after the migration have no priority. */
   private void assertOldTasksAreFilled() throws SQLException {
     long filledCount = cluster.queryNumbers(1, "SELECT count(priority_id) FROM tasks").getFirst();
     long taskCount = cluster.queryNumbers(1, "SELECT count(*) FROM tasks").getFirst();
