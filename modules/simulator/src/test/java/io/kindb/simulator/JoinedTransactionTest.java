@@ -397,7 +397,6 @@ class JoinedTransactionTest extends SlotTestBase {
   }
 
   @Test
-  @ExpectedFailure("the check of a table's copy reads an idle slot only if none is more advanced")
   void tableCopyDoesNotResumeWithinAJoinedTransactionOfADisconnectedSlot() {
     connection.query("SELECT pg_create_logical_replication_slot('pg_1_sync_2_3', 'pgoutput')");
     beginCascadeAndUpdateKey();

@@ -9,7 +9,6 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -20,7 +19,8 @@ import java.util.function.Function;
  * although the table has its earlier changes.
  *
  * <p>The check decodes the log as those slots do, but for all publications. So it finds every range
- * that one of their consumers can get.
+ * that one of their consumers can get. No message names the main slot of a copy, and that may be
+ * disconnected, so idle slots are read too.
  */
 final class TableCopyCheck {
   /** The stream of one other slot. */
@@ -131,9 +131,6 @@ final class TableCopyCheck {
   /**
    * Omits the slots that have confirmed {@code checkedLsn}, since no LSN within a range is
    * confirmed.
-   *
-   * <p>A subscriber's main slot is in use when a copy begins or resumes. So an idle slot, whose
-   * backlog may be large, is read only if none is more advanced.
    */
   private Promise<Unit> readBacklogs(long heldTimestamp, long checkedLsn) {
     if (!copySlot.isTableCopy()) {
@@ -143,10 +140,7 @@ final class TableCopyCheck {
         .then(
             slots ->
                 Parallel.forEach(
-                    slots.stream()
-                        .filter(slot -> slot.owner() != null || slot.equals(slots.getLast()))
-                        .filter(slot -> slot.confirmedLsn() < checkedLsn)
-                        .toList(),
+                    slots.stream().filter(slot -> slot.confirmedLsn() < checkedLsn).toList(),
                     1,
                     slot -> readBacklog(slot, heldTimestamp)));
   }
@@ -171,7 +165,6 @@ final class TableCopyCheck {
                     }));
   }
 
-  /** Yields them from the least advanced. */
   private Promise<List<ReplicationSlot>> readDelayingSlots() {
     return store
         .readSlots()
@@ -183,7 +176,6 @@ final class TableCopyCheck {
                             slot.delaysDeletes()
                                 && slot.state() == ReplicationSlot.State.READY
                                 && slot.databaseId() == copySlot.databaseId())
-                    .sorted(Comparator.comparingLong(slot -> slot.position().timestamp()))
                     .toList());
   }
 
