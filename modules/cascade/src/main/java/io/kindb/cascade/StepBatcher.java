@@ -106,13 +106,17 @@ final class StepBatcher {
                       } else if (response.get() instanceof StepResults results) {
                         level.handleResults(outbox, request, results, poller);
                       } else {
-                        handleRefusal(outbox, priority, request, response.get());
+                        handleRefusal(nodeId, outbox, priority, request, response.get());
                       }
                     }));
   }
 
-  /** A repetition that the recipient would refuse again goes alone, in the sender's window. */
+  /**
+   * A newer version is used at once, since a series of schema changes could retire it during a
+   * pause. A repetition that the recipient would refuse again goes alone, in the sender's window.
+   */
   private void handleRefusal(
+      int nodeId,
       StepOutbox outbox,
       WorkPriority priority,
       PartitionRequest.ApplySteps request,
@@ -120,7 +124,7 @@ final class StepBatcher {
     if (refusal instanceof SenderBehind behind
         && behind.minimumVersion() > request.catalogVersion()) {
       level.advanceCatalogVersion(behind);
-      level.retrySteps(outbox);
+      sendRequest(nodeId, outbox, priority, request.paced());
     } else {
       level.submitRequest(outbox, priority);
     }

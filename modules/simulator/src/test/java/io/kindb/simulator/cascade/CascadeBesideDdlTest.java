@@ -6,6 +6,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,5 +49,33 @@ class CascadeBesideDdlTest {
       assertThat(delete.isDone()).as("id=%d", id).isTrue();
     }
     assertThat(client.query("SELECT id FROM children WHERE parent IS NOT NULL")).isEmpty();
+  }
+
+  /** Each level has enough steps for batches. */
+  @Test
+  void batchedStepsOvertakeUnrelatedSchemaChanges() {
+    SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(1, 3, 64);
+    SimulatedConnection client = cluster.connect(0);
+    client.query(
+        """
+        CREATE TABLE unrelated (id int);
+        CREATE TABLE comments (id int PRIMARY KEY, parent_id int REFERENCES comments ON DELETE CASCADE);
+        INSERT INTO comments SELECT n, CASE WHEN n > 1100 THEN n - 1100 WHEN n > 0 THEN 0 END FROM generate_series(0, 3300) n""");
+    SimulatedConnection migration = cluster.connect(0);
+    var _ =
+        Promise.repeatWhile(
+            () ->
+                migration
+                    .execute(
+                        "ALTER TABLE unrelated ALTER id SET DEFAULT "
+                            + cluster.getSimulation().getNowMillis())
+                    .map(result -> result.error() == null));
+
+    SqlResult delete =
+        client.awaitResult(
+            "SET cascade_wait = '5s'; BEGIN; DELETE FROM comments WHERE id = 0; COMMIT");
+
+    assertThat(delete.requireSuccess().notices()).isEmpty();
+    assertThat(client.query("SELECT id FROM comments")).isEmpty();
   }
 }
