@@ -37,7 +37,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.RequestBatch;
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.read.ReadAdmission;
@@ -373,11 +372,6 @@ public final class PartitionHost implements StateMachine.Factory {
     if (envelope.workClass() == WorkClass.FOREGROUND && isClientWork(request)) {
       context.loop().getScheduler().recordForegroundRequest();
       leader.getOperations().recordOperation();
-    }
-    // A cleanup query is late by design, and shows no overload.
-    if (envelope.workClass() != WorkClass.CLEANUP
-        && request instanceof PartitionRequest.RecoverVote(TransactionId id)) {
-      commits.outcomeHorizon().recordRequest(id);
     }
     Promise<PartitionResponse> response = leader.handleRequest(sourceNodeId, request);
     if (request instanceof PartitionRequest.ScanEntries) {

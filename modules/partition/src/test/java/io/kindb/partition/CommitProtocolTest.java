@@ -28,7 +28,7 @@ class CommitProtocolTest extends PartitionTestBase {
     commit(deleteRow(getParentKey(1)));
     partition.replaceLeader();
     assertThat(commit(insert)).isEqualTo(timestamp);
-    partition.runFor(20);
+    partition.runFor(45);
     assertThat(partition.host.computeBacklog().outcomeCount()).isZero();
     assertThat(partition.call(insert)).isEqualTo(new PartitionResponse.OutcomeUnknown());
     assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isNull();
@@ -86,7 +86,7 @@ class CommitProtocolTest extends PartitionTestBase {
     long timestamp = prepare(insert);
     partition.call(new Resolve(insert.id(), timestamp));
     commit(insertParent(ALONE, 2, 20));
-    partition.runFor(30);
+    partition.runFor(45);
     assertThat(partition.call(new PartitionRequest.RecoverVote(insert.id())))
         .isEqualTo(new PartitionResponse.Committed(timestamp, true));
     partition.delivery.complete(Unit.VALUE);

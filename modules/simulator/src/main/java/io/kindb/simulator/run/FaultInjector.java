@@ -32,7 +32,7 @@ final class FaultInjector {
   private static final List<NetworkConditions> BASE_CONDITIONS =
       List.of(
           NetworkConditions.RELIABLE,
-          new NetworkConditions(100, 1_000, 0, 0.02, 0, 25_000_000),
+          new NetworkConditions(100, 1_000, 0, 0.02, 0, 50_000_000),
           new NetworkConditions(
               100, 2_000, 0.002, 0.01, 0.01, NetworkConditions.MAX_REORDER_MICROS),
           new NetworkConditions(500, 8_000, 0, 0, 0, 0));

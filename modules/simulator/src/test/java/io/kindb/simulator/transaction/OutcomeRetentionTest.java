@@ -7,10 +7,10 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import org.junit.jupiter.api.Test;
 
-/** Only an overloaded loop keeps outcomes for 30 s instead of 5 s. */
+/** Outcomes are forgotten soon after their retention of 30 s. */
 final class OutcomeRetentionTest {
-  /** Two retentions, and the interval of the sweep. */
-  private static final long MAX_RETENTION_MILLIS = 15_000;
+  /** The retention, and two intervals of the sweep. */
+  private static final long MAX_RETENTION_MILLIS = 40_000;
 
   private final SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(1, 3, 16);
 

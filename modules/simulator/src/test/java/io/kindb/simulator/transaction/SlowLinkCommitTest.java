@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.replication.NodePhase;
+import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
 import java.util.ArrayList;
@@ -34,6 +35,28 @@ class SlowLinkCommitTest extends TwoClientTestBase {
     assertThat(insertOverSlowLinks(rowCount).error()).isNull();
 
     assertThat(prepares).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  /** The prepare of 7 MB arrives after 7 s. Other commits raise the watermarks. */
+  @Test
+  void latePreparesSucceedBesideOtherCommits() {
+    client.query(
+        """
+        CREATE TABLE tasks (workspace_id int, id int, body text, PRIMARY KEY (workspace_id, id));
+        CREATE TABLE counters (id int PRIMARY KEY, n int);
+        INSERT INTO counters SELECT generate_series(1, 50), 0""");
+    var _ =
+        Promise.repeatWhile(
+            () ->
+                otherClient
+                    .execute("UPDATE counters SET n = n + 1; COMMIT; SELECT pg_sleep(0.5)")
+                    .map(_ -> true));
+    simulation.runFor(20_000);
+    client.query(
+        "BEGIN; INSERT INTO tasks SELECT greatest(1, n - 6980), n, repeat('x', 1000) FROM generate_series(1, 7000) n");
+    simulation.getNetwork().setBytesPerSecond(1_000_000);
+
+    assertThat(client.awaitResult("COMMIT").error()).isNull();
   }
 
   /** A lagging follower installs a snapshot that contains the prepared transaction. */

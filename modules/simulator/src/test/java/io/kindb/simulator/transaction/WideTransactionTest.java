@@ -33,7 +33,7 @@ class WideTransactionTest {
       simulation.runFor(simulation.getRandom().nextLong(1, 6));
       cluster.crashNode(gatewayIndex);
       // Some outages outlast the retention of outcomes.
-      simulation.runFor(simulation.getRandom().nextLong(15_000));
+      simulation.runFor(simulation.getRandom().nextLong(45_000));
       cluster.startNode(gatewayIndex);
       cluster.waitUntilReady();
       simulation.runFor(3_000);

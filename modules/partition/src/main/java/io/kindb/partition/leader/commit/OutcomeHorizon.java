@@ -8,20 +8,22 @@ import java.util.Map;
 
 /** Tells the partitions of one event loop which outcomes they may forget (I5). */
 public final class OutcomeHorizon {
-  /** How long a gateway can repeat a request and still learn its outcome. */
-  static final long RETENTION_MILLIS = 5_000;
+  /**
+   * How long after its start an attempt can still be executed, or its outcome be learned. A large
+   * prepare on a slow link needs most of that.
+   */
+  private static final long MAX_RETENTION_MILLIS = 30_000;
 
-  /** The retention of an overloaded loop, whose requests take longer to arrive and to commit. */
-  private static final long EXTENDED_RETENTION_MILLIS = 30_000;
+  /**
+   * The retention of a loop that has had more than {@link #MAX_RETAINED_ATTEMPT_COUNT} later
+   * attempts.
+   */
+  static final long MIN_RETENTION_MILLIS = 5_000;
 
-  /** An attempt of this age, at its arrival or its end, shows an overload. */
-  private static final long LATE_ATTEMPT_MILLIS = 2_000;
-
-  /** Bounds the memory of the extended retention. */
-  private static final long MAX_EXTENDED_ATTEMPT_COUNT = 50_000;
+  private static final long MAX_RETAINED_ATTEMPT_COUNT = 50_000;
 
   /** Exceeds the longest retention, so that no outcome is left when its report is dropped. */
-  private static final long REPORT_RETENTION_MILLIS = 2 * EXTENDED_RETENTION_MILLIS;
+  private static final long REPORT_RETENTION_MILLIS = 2 * MAX_RETENTION_MILLIS;
 
   private record ClockSample(long monotonicMillis, long timestamp, long attemptCount) {}
 
@@ -33,11 +35,6 @@ public final class OutcomeHorizon {
 
   /** The last sample at which the reports of silent gateways were dropped. */
   private ClockSample reportCleanup = new ClockSample(Long.MIN_VALUE, 0, 0);
-
-  /** The hybrid clock of {@link #LATE_ATTEMPT_MILLIS} ago. */
-  private long lateTimestamp;
-
-  private long extensionEndMillis = Long.MIN_VALUE;
 
   /** {@code restartTimestamp} is that of this node's clock. */
   public OutcomeHorizon(long restartTimestamp) {
@@ -57,33 +54,17 @@ public final class OutcomeHorizon {
     while (isExpired(samples.getFirst(), monotonicMillis)) {
       watermark = samples.remove().timestamp;
     }
-    for (ClockSample sample : samples.reversed()) {
-      if (monotonicMillis - sample.monotonicMillis >= LATE_ATTEMPT_MILLIS) {
-        lateTimestamp = sample.timestamp;
-        break;
-      }
-    }
   }
 
-  /** Counts an attempt that has ended, and extends the retention if it is late. */
-  void recordAttempt(TransactionId id) {
+  /** Counts an attempt that has ended. */
+  void recordAttempt() {
     attemptCount++;
-    recordRequest(id);
-  }
-
-  /** Extends the retention if a request for the attempt {@code id} is late. */
-  public void recordRequest(TransactionId id) {
-    if (id.timestamp() < lateTimestamp) {
-      extensionEndMillis = samples.getLast().monotonicMillis + EXTENDED_RETENTION_MILLIS;
-    }
   }
 
   private boolean isExpired(ClockSample sample, long nowMillis) {
-    boolean isExtended =
-        nowMillis < extensionEndMillis
-            && attemptCount - sample.attemptCount <= MAX_EXTENDED_ATTEMPT_COUNT;
+    boolean exceedsCount = attemptCount - sample.attemptCount > MAX_RETAINED_ATTEMPT_COUNT;
     return nowMillis - sample.monotonicMillis
-        >= (isExtended ? EXTENDED_RETENTION_MILLIS : RETENTION_MILLIS);
+        >= (exceedsCount ? MIN_RETENTION_MILLIS : MAX_RETENTION_MILLIS);
   }
 
   long getWatermark() {

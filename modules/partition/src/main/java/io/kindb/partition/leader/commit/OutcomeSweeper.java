@@ -34,8 +34,8 @@ final class OutcomeSweeper {
     // A new leader gives gateways time to repeat their requests; the jitter spreads the partitions.
     nextSweepMillis =
         leadership.getMonotonicMillis()
-            + OutcomeHorizon.RETENTION_MILLIS
-            + leadership.context.loop().getRandom().nextLong(OutcomeHorizon.RETENTION_MILLIS);
+            + OutcomeHorizon.MIN_RETENTION_MILLIS
+            + leadership.context.loop().getRandom().nextLong(OutcomeHorizon.MIN_RETENTION_MILLIS);
   }
 
   /**
@@ -49,7 +49,7 @@ final class OutcomeSweeper {
     if (leadership.getMonotonicMillis() < nextSweepMillis || !watermarkApplied.isDone()) {
       return;
     }
-    nextSweepMillis = leadership.getMonotonicMillis() + OutcomeHorizon.RETENTION_MILLIS;
+    nextSweepMillis = leadership.getMonotonicMillis() + OutcomeHorizon.MIN_RETENTION_MILLIS;
     OutcomeTable outcomes = leadership.state.getOutcomes();
     long watermark = Math.max(proposedWatermark, context.outcomeHorizon().getWatermark());
     var retainedIndexes = new IntArrayList();

@@ -14,24 +14,19 @@ class OutcomeHorizonTest {
   private long nowMillis;
 
   @Test
-  void lateRequestExtendsTheRetentionForAWhile() {
+  void outcomesAreRetainedFor30Seconds() {
     advanceTo(10_000);
-    horizon.recordAttempt(TransactionId.create(9_000, 1, 0));
-    advanceTo(11_000);
-    assertThat(horizon.getWatermark()).isEqualTo(6_000);
-
-    horizon.recordRequest(TransactionId.create(8_000, 1, 0));
+    horizon.recordAttempt();
     advanceTo(37_000);
+
     assertThat(horizon.getWatermark()).isEqualTo(7_000);
-    advanceTo(41_000);
-    assertThat(horizon.getWatermark()).isEqualTo(36_000);
   }
 
   @Test
-  void manyAttemptsEndTheExtension() {
+  void manyAttemptsShortenTheRetention() {
     advanceTo(10_000);
     for (int index = 0; index < 60_000; index++) {
-      horizon.recordAttempt(TransactionId.create(7_000, 1, 0));
+      horizon.recordAttempt();
     }
     advanceTo(15_000);
     assertThat(horizon.getWatermark()).isEqualTo(10_000);
