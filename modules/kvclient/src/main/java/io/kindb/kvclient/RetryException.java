@@ -160,7 +160,7 @@ public final class RetryException extends RuntimeException implements Operationa
             description + " may be incomplete, because a partition has lost a schema change")
         .withField(
             SqlException.Field.HINT,
-            "Drop it and create it again; the log of the partition's leader names it. To read the remaining rows of such a table, give it a name that starts with \"incomplete_\".");
+            "Restore it from a backup, or drop it and create it again; the log of the partition's leader names it. To read the remaining rows of such a table, give it a name that starts with \"incomplete_\".");
   }
 
   public Reason getReason() {

@@ -24,9 +24,6 @@ public enum ClusterFeature {
   /** A barrier covers key ranges. Until then, a contended statement takes a global snapshot. */
   RANGE_BARRIERS(7),
 
-  /** The image lists the recent rewrites. An older metadata log is replayed without them. */
-  RECENT_REWRITES(4),
-
   /** A store that cannot prove that it is current does not vote until it has rejoined. */
   RESTART_RULE(5),
 

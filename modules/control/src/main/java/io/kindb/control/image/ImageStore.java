@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.plan.CatalogSizes;
-import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.replication.DiskState;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Network;
@@ -189,7 +188,6 @@ public final class ImageStore {
   private static long estimateDeltaBytes(ImageDelta delta) {
     return delta instanceof ImageDelta.CatalogChange change
         ? CatalogSizes.estimateDeltaBytes(change.delta())
-            + RewriteDefinition.computeEncodedBytes(change.rewrites())
         : 0;
   }
 

@@ -84,8 +84,12 @@ final class BlockJob {
     }
     return hasEnded()
         ? Promise.failed(SchemaStaging.createReversedError())
-        : new CascadeBarrier(jobs, settings.cancellation()::isCancelled)
-            .awaitCascadeBarrier(header, published, listSteps(plan))
+        : new IncompleteTableCheck(jobs.gateway())
+            .checkSteps(published, listSteps(plan))
+            .then(
+                _ ->
+                    new CascadeBarrier(jobs, settings.cancellation()::isCancelled)
+                        .awaitCascadeBarrier(header, published, listSteps(plan)))
             .map(_ -> Unit.VALUE);
   }
 

@@ -242,8 +242,15 @@ record JobClient(
     if (request == null) {
       return Promise.of(Optional.of(Optional.empty()));
     }
-    return barrier
-        .awaitCascadeBarrier(header, base.catalog, job.steps())
+    List<RolloutStep> steps = job.steps();
+    return new IncompleteTableCheck(gateway)
+        .checkSteps(base.catalog, steps)
+        .recover(
+            failure -> {
+              client.sendOnce(new MetadataRequest.ReleaseDdlLock(header.requestId()));
+              return Promise.failed(failure);
+            })
+        .then(_ -> barrier.awaitCascadeBarrier(header, base.catalog, steps))
         .then(
             clear ->
                 clear

@@ -39,7 +39,7 @@ final class PartitionBroadcast {
   private static final long CASCADE_POLL_MILLIS = 20;
 
   /** Clients' requests queue behind these, so thousands at once would delay them by 100 ms. */
-  private static final int FENCE_CONCURRENCY = 192;
+  static final int FENCE_CONCURRENCY = 192;
 
   /** Each drop deletes up to 200 keys, or a range, on every replica. */
   private static final int DROP_CONCURRENCY = 48;
@@ -141,35 +141,10 @@ final class PartitionBroadcast {
 
   /** Yields the fences by partition id. */
   Promise<NavigableMap<Integer, Fence>> fetchFences() {
-    return collectFences(listPartitionIds(), Fence.INITIAL, new TreeMap<>());
-  }
-
-  /**
-   * As {@link #fetchFences}, but each partition that has lost catalog versions has recorded its
-   * incomplete relations, even if no rollout has reached it yet.
-   */
-  Promise<NavigableMap<Integer, Fence>> fetchCheckedFences() {
-    return fetchFences()
-        .then(
-            fences -> {
-              long version = leadership.getState().getCatalogVersion();
-              var unprovenFences = new TreeMap<>(fences);
-              unprovenFences
-                  .values()
-                  .removeIf(fence -> fence.findUnprovenIds(version, Integer.MAX_VALUE) == null);
-              return collectFences(
-                  List.copyOf(unprovenFences.keySet()),
-                  createFence(0, version, version - 1, 0),
-                  fences);
-            });
-  }
-
-  /** Advances {@code partitionIds} to {@code minFence}, and puts the results in {@code fences}. */
-  private Promise<NavigableMap<Integer, Fence>> collectFences(
-      List<Integer> partitionIds, Fence minFence, NavigableMap<Integer, Fence> fences) {
+    var fences = new TreeMap<Integer, Fence>();
     return advanceFence(
-            partitionIds,
-            minFence,
+            listPartitionIds(),
+            Fence.INITIAL,
             0,
             (partitionId, status) -> {
               fences.put(partitionId, status.fence());

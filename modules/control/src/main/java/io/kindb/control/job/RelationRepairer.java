@@ -5,7 +5,6 @@ import io.kindb.catalog.Table;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataState;
-import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.Fence;
@@ -16,15 +15,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats the copies and reverse-index backfills that partitions have lost, so that cascades find
- * every stored row. It runs beside any job, since a job may wait for those cascades. The relations
- * stay incomplete for statements, because their validation is not repeated.
+ * Repeats the reverse-index backfills that partitions have lost, so that cascades find every stored
+ * row. It runs beside any job, since a job may wait for those cascades. The relations stay
+ * incomplete for statements, because their validation is not repeated.
  */
 final class RelationRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RelationRepairer.class);
@@ -44,34 +42,21 @@ final class RelationRepairer {
     return broadcast
         .fetchFences()
         .then(
-            fences ->
-                fences.values().stream().anyMatch(Fence::hasPendingRepair)
-                    ? repairDamagedPartitions()
-                    : Promise.of(true));
-  }
-
-  /** Rows are copied only between the partitions of one repair, so it includes all damaged ones. */
-  private Promise<Boolean> repairDamagedPartitions() {
-    MetadataState state = leadership.getState();
-    return broadcast
-        .fetchCheckedFences()
-        .then(
             fences -> {
               fences.values().removeIf(fence -> !fence.hasPendingRepair());
-              return repairPartitions(state, fences);
+              return fences.isEmpty() ? Promise.of(true) : repairPartitions(fences);
             });
   }
 
-  private Promise<Boolean> repairPartitions(
-      MetadataState state, NavigableMap<Integer, Fence> fences) {
+  private Promise<Boolean> repairPartitions(NavigableMap<Integer, Fence> fences) {
+    MetadataState state = leadership.getState();
     BooleanSupplier isInvalid =
         () ->
             !leadership.isActive()
                 || leadership.getState().restoreCount() != state.restoreCount()
                 || leadership.getState().getCatalogVersion() != state.getCatalogVersion();
-    List<Work> works = planRowRepairs(state, fences);
-    works.addAll(planEntryRepairs(state, fences));
-    LOGGER.warn("Repairing the relations that partitionIds={} have lost", fences.keySet());
+    List<Work> works = planEntryRepairs(state, fences);
+    LOGGER.warn("Repairing the reverse indexes that partitionIds={} have lost", fences.keySet());
     return Parallel.forEach(works, 1, work -> runWork(work, isInvalid))
         .then(
             _ ->
@@ -88,13 +73,7 @@ final class RelationRepairer {
 
   /** A failure would recur, and would block cascades and DDL for good, so it is only logged. */
   private Promise<Unit> runWork(Work work, BooleanSupplier isInvalid) {
-    var skippedPartitionIds = new BitSet();
-    if (work instanceof Work.RepairRows repair) {
-      broadcast.listPartitionIds().forEach(skippedPartitionIds::set);
-      repair.partitionIds().forEach(skippedPartitionIds::clear);
-    }
-    var coordinator =
-        new WorkCoordinator(gateway, leadership, work, skippedPartitionIds, isInvalid);
+    var coordinator = new WorkCoordinator(gateway, leadership, work, new BitSet(), isInvalid);
     return coordinator
         .runWork()
         .map(
@@ -107,21 +86,6 @@ final class RelationRepairer {
             });
   }
 
-  /** Returns the lost rewrites that lead to a table of the catalog, oldest first. */
-  private static List<Work> planRowRepairs(
-      MetadataState state, NavigableMap<Integer, Fence> fences) {
-    Set<Integer> neededIds = state.image().catalog().collectRelationIds();
-    var works = new ArrayList<Work>();
-    for (RewriteDefinition rewrite : state.image().recentRewrites().reversed()) {
-      List<Integer> partitionIds = listPartitionIdsToRepair(fences, rewrite.target().id());
-      if (!partitionIds.isEmpty() && neededIds.contains(rewrite.target().id())) {
-        neededIds.add(rewrite.source().id());
-        works.addFirst(new Work.RepairRows(rewrite, partitionIds));
-      }
-    }
-    return works;
-  }
-
   private static List<Work> planEntryRepairs(
       MetadataState state, NavigableMap<Integer, Fence> fences) {
     var works = new ArrayList<Work>();
@@ -130,20 +94,12 @@ final class RelationRepairer {
           table.indexes().stream()
               .filter(index -> index.kind() == Index.Kind.REVERSE)
               .map(Index::id)
-              .filter(id -> !listPartitionIdsToRepair(fences, id).isEmpty())
+              .filter(id -> fences.values().stream().anyMatch(fence -> fence.isAwaitingRepair(id)))
               .toList();
       if (!indexIds.isEmpty()) {
         works.add(new Work.RepairEntries(table.id(), indexIds));
       }
     }
     return works;
-  }
-
-  private static List<Integer> listPartitionIdsToRepair(
-      NavigableMap<Integer, Fence> fences, int relationId) {
-    return fences.entrySet().stream()
-        .filter(entry -> entry.getValue().isAwaitingRepair(relationId))
-        .map(entry -> entry.getKey())
-        .toList();
   }
 }

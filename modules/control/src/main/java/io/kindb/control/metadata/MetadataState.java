@@ -8,9 +8,7 @@ import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.plan.CatalogDelta;
 import io.kindb.control.plan.PendingChange;
-import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.control.plan.RolloutStep;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -260,12 +258,8 @@ public record MetadataState(
 
   private Transition publishStep(Job newJob) {
     RolloutStep step = newJob.getStep();
-    List<RewriteDefinition> rewrites =
-        ClusterFeature.RECENT_REWRITES.isActiveIn(image.topology().clusterVersion())
-            ? RewriteDefinition.listRewrites(step, image.catalog())
-            : List.of();
     return applyDelta(
-        new ImageDelta.CatalogChange(step.delta(), newJob.isTransitional(), rewrites), newJob);
+        new ImageDelta.CatalogChange(step.delta(), newJob.isTransitional(), List.of()), newJob);
   }
 
   private Transition applyDelta(ImageDelta delta, @Nullable Job newJob) {

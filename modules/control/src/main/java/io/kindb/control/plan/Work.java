@@ -157,10 +157,7 @@ public sealed interface Work {
   @Since(4)
   record RepairEntries(int tableId, List<Integer> indexIds) implements Work {}
 
-  /**
-   * Repeats {@code rewrite} for the rows whose source and copy are both in {@code partitionIds},
-   * which have lost it. It belongs to no job.
-   */
+  /** Only a metadata leader of release 0.5.0 sends it, and it is refused. */
   @Tag(22)
   @Since(4)
   record RepairRows(RewriteDefinition rewrite, List<Integer> partitionIds) implements Work {}

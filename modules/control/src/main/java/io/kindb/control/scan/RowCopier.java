@@ -26,11 +26,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Converts the rows of a table, and inserts them into its replacement. Either nothing changes the
@@ -40,19 +37,10 @@ import org.slf4j.LoggerFactory;
  * derived from its source's key, which tells an earlier attempt's copy from a duplicate key. If the
  * new key is not repeatable, the first conversion of each row is stored in a scratch relation
  * beside that row, and every attempt copies that one.
- *
- * <p>A {@linkplain Work.RepairRows repair} omits the rows that violate the new definition. They
- * were changed or deleted before the rewrite, by writes that the partition has also lost.
  */
 final class RowCopier implements PageProcessor {
-  /** The copies of the first {@code rowCount} rows of a page. Only a repair omits some. */
-  private record PageCopies(List<PutRow> copies, int rowCount) {}
 
   private record UncheckedCopy(Row row, PutRow put) {}
-
-  private record UncheckedCopies(List<UncheckedCopy> copies, int rowCount) {}
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(RowCopier.class);
 
   /** The buffer is sorted in one turn of the event loop. */
   private static final int MAX_BUFFER_BYTES = 4 << 20;
@@ -65,9 +53,6 @@ final class RowCopier implements PageProcessor {
   private final Violations violations;
   private final NavigableMap<byte[], PutRow> copiesByKey = new TreeMap<>(Bytes.ORDER);
 
-  /** The partitions that a repair writes to, or null if this is no repair. */
-  private final @Nullable Set<Integer> repairedPartitionIds;
-
   private long bufferedBytes;
 
   RowCopier(
@@ -75,9 +60,7 @@ final class RowCopier implements PageProcessor {
       PartitionAccess access,
       Schema schema,
       Work.CopyRows work,
-      RowEvaluator evaluator,
-      @Nullable Set<Integer> repairedPartitionIds) {
-    this.repairedPartitionIds = repairedPartitionIds;
+      RowEvaluator evaluator) {
     this.access = access;
     this.work = work;
     source = schema.getTable(work.sourceTableId());
@@ -103,11 +86,11 @@ final class RowCopier implements PageProcessor {
                     .then(this::checkCopies)
                     .then(
                         converted ->
-                            selectFirstConversions(page, converted.copies())
+                            selectFirstConversions(page, converted)
                                 .map(
                                     copies -> {
                                       copies.forEach(this::bufferCopy);
-                                      return access.advanceCursor(page, converted.rowCount());
+                                      return access.advanceCursor(page, copies.size());
                                     })));
   }
 
@@ -133,35 +116,36 @@ final class RowCopier implements PageProcessor {
         : 0;
   }
 
-  private UncheckedCopies convertRows(Page page, List<List<Long>> sequenceValues) {
+  /** Returns the copies of the first rows of {@code page}. */
+  private List<UncheckedCopy> convertRows(Page page, List<List<Long>> sequenceValues) {
     var copies = new ArrayList<UncheckedCopy>();
     long sizeBytes = 0;
-    int index = 0;
-    for (; index < page.keys().size() && sizeBytes < PartitionAccess.MAX_OUTPUT_BYTES; index++) {
+    for (int index = 0;
+        index < page.keys().size() && sizeBytes < PartitionAccess.MAX_OUTPUT_BYTES;
+        index++) {
       byte[] key = page.keys().get(index);
       Row row = source.getRowCodec().decodeRow(key, requireNonNull(page.values().get(index)));
-      try {
-        copies.add(
-            createCopy(
-                key, row.creationStamp(), converter.convertValues(row, sequenceValues.get(index))));
-        sizeBytes += copies.getLast().put.key().length + copies.getLast().put.payload().length;
-      } catch (SqlException violation) {
-        handleViolation(violation);
-      }
+      copies.add(
+          createCopy(
+              key, row.creationStamp(), converter.convertValues(row, sequenceValues.get(index))));
+      sizeBytes += copies.getLast().put.key().length + copies.getLast().put.payload().length;
     }
-    return new UncheckedCopies(copies, index);
+    return copies;
   }
 
-  private Promise<PageCopies> checkCopies(UncheckedCopies unchecked) {
-    var checked = new PageCopies(new ArrayList<>(), unchecked.rowCount);
+  private Promise<List<PutRow>> checkCopies(List<UncheckedCopy> unchecked) {
+    var checked = new ArrayList<PutRow>();
     return IndexWork.forEach(
             access.getLoop(),
-            unchecked.copies,
+            unchecked,
             copy -> target.estimateKeyWork(copy.row),
             this::findIndexViolation,
-            (copy, violation) ->
-                violation.ifPresentOrElse(
-                    this::handleViolation, () -> checked.copies.add(copy.put)))
+            (copy, violation) -> {
+              if (violation.isPresent()) {
+                throw violation.orElseThrow();
+              }
+              checked.add(copy.put);
+            })
         .map(_ -> checked);
   }
 
@@ -172,16 +156,6 @@ final class RowCopier implements PageProcessor {
     } catch (SqlException violation) {
       return Optional.of(violation);
     }
-  }
-
-  private void handleViolation(SqlException violation) {
-    if (repairedPartitionIds == null) {
-      throw violation;
-    }
-    LOGGER.warn(
-        "The repair of table \"{}\" omits a row: {}",
-        target.getTable().name(),
-        violation.getMessage());
   }
 
   private UncheckedCopy createCopy(byte[] sourceKey, long sourceStamp, @Nullable Object[] values) {
@@ -219,13 +193,8 @@ final class RowCopier implements PageProcessor {
   }
 
   private void bufferCopy(PutRow copy) {
-    // Any other partition has the copy, or has deleted it since.
-    if (repairedPartitionIds != null
-        && !repairedPartitionIds.contains(Keys.getPartitionId(copy.key()))) {
-      return;
-    }
     if (copiesByKey.putIfAbsent(copy.key(), copy) != null) {
-      handleViolation(createDuplicateError(decodeCopy(copy)));
+      throw createDuplicateError(decodeCopy(copy));
     }
     bufferedBytes += copy.key().length + copy.payload().length;
   }
@@ -244,7 +213,7 @@ final class RowCopier implements PageProcessor {
             : Arrays.equals(
                 sourceKey.extractValues(row.values()), sourceKey.extractValues(storedRow.values()));
     if (!sameSource) {
-      handleViolation(createDuplicateError(row));
+      throw createDuplicateError(row);
     }
   }
 

@@ -20,7 +20,6 @@ import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -149,18 +148,12 @@ public final class ScanWorker {
               schema.getEdge(work.foreignKeyId()),
               work.constraintName(),
               evaluator);
-      case Work.CopyRows work -> new RowCopier(gateway, access, schema, work, evaluator, null);
+      case Work.CopyRows work -> new RowCopier(gateway, access, schema, work, evaluator);
       case Work.MarkChanges work ->
           cursor -> access.markChanges(cursor.partitionId(), work).map(_ -> Optional.empty());
       case Work.CopyChanges work -> new ChangeCopier(gateway, access, schema, work, evaluator);
-      case Work.RepairRows work ->
-          new RowCopier(
-              gateway,
-              access,
-              work.rewrite().createSchema(schema),
-              work.rewrite().copy(),
-              evaluator,
-              new HashSet<>(work.partitionIds()));
+      case Work.RepairRows _ ->
+          throw SqlException.createUnsupported("repeating a rewrite that a partition has lost");
       case Work.RemoveStaleEntries work ->
           new StaleEntryRemover(
               new EntryConfirmer(access, schema.getTable(work.tableId())), work.indexId());

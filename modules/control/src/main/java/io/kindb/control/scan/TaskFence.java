@@ -35,8 +35,7 @@ final class TaskFence {
 
   FenceTag getTag() {
     // A repair is work for committed cascades, so incomplete relations admit it.
-    return new FenceTag(
-        catalog.version(), work instanceof Work.RepairEntries || work instanceof Work.RepairRows);
+    return new FenceTag(catalog.version(), work instanceof Work.RepairEntries);
   }
 
   /** Moves beyond the closed version of {@code refusedTag}, or fails so that the task ends. */

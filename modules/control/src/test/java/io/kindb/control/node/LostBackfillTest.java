@@ -130,24 +130,30 @@ class LostBackfillTest {
   void cascadeThatPrecedesTheRepairWaitsForTheEntries() {
     assertPendingCascadeIsComplete(
         editor -> editor,
-        editor -> editor.addForeignKey("h_t", "h.b", "t.id", ReferentialAction.CASCADE),
-        "h");
+        editor -> editor.addForeignKey("h_t", "h.b", "t.id", ReferentialAction.CASCADE));
   }
 
   @Test
   void cascadeThatPrecedesTheRepairWaitsForTheEntriesOfAUniqueKey() {
     assertPendingCascadeIsComplete(
         editor -> editor.addIndex("t", "t_b", Index.Kind.UNIQUE, "b"),
-        editor -> editor.addForeignKey("h_t", "h.b", "t.b", ReferentialAction.CASCADE),
-        "h");
+        editor -> editor.addForeignKey("h_t", "h.b", "t.b", ReferentialAction.CASCADE));
   }
 
   @Test
-  void cascadeThatPrecedesTheRepairWaitsForTheRows() {
-    assertPendingCascadeIsComplete(
-        editor -> editor.addForeignKey("h_t", "h.a", "t.id", ReferentialAction.CASCADE),
-        editor -> editor.addPrimaryKey("h", "b"),
-        "incomplete_h");
+  void cascadeIntoAPartlyRewrittenTableLeavesNoOrphan() {
+    TestCluster cluster =
+        deleteParentsDuringLoss(
+            editor -> editor.addForeignKey("h_t", "h.a", "t.id", ReferentialAction.CASCADE),
+            editor -> editor.addPrimaryKey("h", "b"));
+
+    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
+
+    List<?> parentIds = cluster.readRows("t").stream().map(row -> row.values()[0]).toList();
+    assertThat(parentIds).hasSizeLessThan(100);
+    assertThat(cluster.readRows("incomplete_h"))
+        .isNotEmpty()
+        .allMatch(row -> parentIds.contains(row.values()[1]));
   }
 
   @Test
@@ -174,90 +180,6 @@ class LostBackfillTest {
   }
 
   @Test
-  void repairRestoresNoRowThatAnIntactPartitionHasDeleted() {
-    TestCluster cluster = createUnreplicatedCluster();
-    cluster.changeSchema(editor -> editor.createTable("m", "rowid", "a", "b"));
-    cluster.await(cluster.selectServingNode().insertRows("m", createRowsWithScatteredKeys()));
-    cluster.simulation.runFor(3_000);
-    TestNode damagedNode = findNonVoter(cluster);
-    DiskImage copy = damagedNode.machine.copyDisk();
-    int sourceId = cluster.getSchema().findTable("m").getId();
-    int sourceRowCount = damagedNode.listLedKeys(sourceId).size();
-    cluster.changeSchema(editor -> editor.addPrimaryKey("m", "b"));
-    LongStream.range(1_000, 1_100).forEach(key -> cluster.await(damagedNode.deleteRow("m", key)));
-    truncateLogs(cluster, List.of(damagedNode), List.of(copy));
-
-    cluster.changeSchema(editor -> editor.renameTable("m", "incomplete_m"));
-
-    // Only the deletes of the damaged partition are lost.
-    int targetId = cluster.getSchema().findTable("incomplete_m").getId();
-    assertThat(cluster.readRows("incomplete_m").size())
-        .isBetween(1, sourceRowCount - 1)
-        .isEqualTo(findNonVoter(cluster).listLedKeys(targetId).size());
-  }
-
-  /** The stopped node has more partitions than a broadcast asks at once. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void repairDuringARolloutRestoresTheRowsThatMovedBetweenDamagedPartitions(long seed) {
-    var cluster = new TestCluster(seed, 4);
-    cluster.administer(new AdminRequest.Initialize(1_024, 1, 4));
-    cluster.waitUntilReady();
-    cluster.changeSchema(
-        editor -> editor.createTable("m", "rowid", "a", "b").createTable("k", "id", "a", "b"));
-    cluster.await(cluster.selectServingNode().insertRows("m", createRowsWithScatteredKeys()));
-    cluster.simulation.runFor(3_000);
-    List<TestNode> damagedNodes = List.of(cluster.nodes.get(1), findNonVoter(cluster));
-    List<DiskImage> copies = copyDisks(damagedNodes);
-    // Equal keys share a partition, so k retains exactly the keys of the intact partitions.
-    cluster.await(cluster.selectServingNode().insertRows("k", createRows(0, 1_100)));
-    cluster.changeSchema(editor -> editor.addPrimaryKey("m", "b"));
-    damagedNodes.forEach(node -> node.machine.kill());
-    cluster.simulation.runFor(5_000);
-    // The client is disconnected by the restart, and its job continues.
-    var _ = cluster.nodes.getFirst().changeSchema(editor -> editor.createTable("new_table", "id"));
-
-    restartWithTruncatedLogs(cluster, damagedNodes, copies);
-    damagedNodes.getFirst().machine.kill();
-    cluster.simulation.runFor(30_000);
-    cluster.restartNode(findStoppedNode(cluster));
-    cluster.simulation.runFor(15_000);
-    cluster.changeSchema(editor -> editor.renameTable("m", "incomplete_m"));
-
-    List<?> intactKeys = cluster.readRows("k").stream().map(row -> row.values()[0]).toList();
-    assertThat(cluster.readRows("incomplete_m").stream().map(row -> row.values()[2]))
-        .containsExactlyInAnyOrderElementsOf(
-            LongStream.range(1_000, 1_100)
-                .filter(key -> intactKeys.contains(key) || !intactKeys.contains(key - 1_000))
-                .boxed()
-                .toList());
-  }
-
-  @Test
-  void repairRepeatsConsecutiveRewritesAndOmitsViolatingRows() {
-    TestCluster cluster = createUnreplicatedCluster();
-    cluster.changeSchema(editor -> editor.createTable("m", "id", "rowid", "b"));
-    TestNode damagedNode = findNonVoter(cluster);
-    cluster.await(
-        damagedNode.insertRows(
-            "m",
-            LongStream.range(0, 100)
-                .mapToObj(key -> new Long[] {key, key < 50 ? key : null, key})
-                .toList()));
-    DiskImage copy = damagedNode.machine.copyDisk();
-    LongStream.range(50, 100).forEach(key -> cluster.await(damagedNode.deleteRow("m", key)));
-    cluster.changeSchema(editor -> editor.replacePrimaryKey("m", "rowid"));
-    cluster.changeSchema(editor -> editor.addPrimaryKey("m", "b"));
-    cluster.changeSchema(editor -> editor.addColumn("m", "c"));
-    truncateLogs(cluster, List.of(damagedNode), List.of(copy));
-
-    cluster.changeSchema(editor -> editor.renameTable("m", "incomplete_m"));
-
-    assertThat(cluster.readRows("incomplete_m").stream().map(row -> row.values()[2]))
-        .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 50).boxed().toList());
-  }
-
-  @Test
   void partiallyRewrittenTableIsReadableOnlyUnderAnotherName() {
     TestCluster cluster = createClusterWithPartialChange(editor -> editor.addPrimaryKey("h", "b"));
     assertIncomplete(cluster, cluster.selectServingNode().readRows("h"));
@@ -268,33 +190,9 @@ class LostBackfillTest {
             .changeSchema(editor -> editor.addIndex("h", "h_a", Index.Kind.SECONDARY, "a")));
 
     cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
-
-    assertThat(cluster.readRows("incomplete_h")).hasSize(100);
-  }
-
-  @Test
-  void sourceRowsOfAPartiallyLostRewriteAreReadable() {
-    TestCluster cluster = createClusterWithPartialChange(editor -> editor.addPrimaryKey("h", "b"));
-
-    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
-
-    // Each row has b = rowid, so the rewrite moves none to another partition.
-    assertThat(cluster.readRows("incomplete_h").size()).isEqualTo(100);
-  }
-
-  @Test
-  void sourceRowsOfARewriteThatTheMetadataLogHasLostTooAreReadable() {
-    TestCluster cluster = createUnreplicatedCluster();
-    TestNode intactNode = findNonVoter(cluster);
-    List<TestNode> damagedNodes =
-        cluster.nodes.stream().filter(node -> !node.equals(intactNode)).toList();
-    List<DiskImage> copies = copyDisks(damagedNodes);
-    cluster.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
-    truncateLogs(cluster, damagedNodes, copies);
-
-    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
-
-    assertThat(cluster.readRows("incomplete_h").size()).isEqualTo(100);
+    // The damaged partition has no copies.
+    assertThat(cluster.readRows("incomplete_h")).hasSizeBetween(1, 99);
+    assertThat(cluster.readRows("t")).hasSize(100);
   }
 
   @Test
@@ -410,8 +308,7 @@ class LostBackfillTest {
   }
 
   @Test
-  @ExpectedFailure("no node has saved the running job's catalog, so the next DDL abandons it")
-  void columnOfARunningJobKeepsTheValuesOfAnIntactPartition() {
+  void noLaterColumnShowsTheValuesOfAnAbandonedOne() {
     TestCluster cluster = createUnreplicatedCluster();
     TestNode intactNode = findNonVoter(cluster);
     TestNode leader = cluster.findLeader(Replica.METADATA_GROUP_ID);
@@ -436,8 +333,14 @@ class LostBackfillTest {
     truncateLogs(cluster, damagedNodes, copies);
     cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
 
+    assertIncomplete(
+        cluster,
+        cluster.selectServingNode().changeSchema(editor -> editor.addColumn("incomplete_h", "d")));
     assertThat(cluster.readRows("incomplete_h"))
-        .anySatisfy(row -> assertThat(row.values()).contains(-7L));
+        .hasSize(100)
+        .allSatisfy(row -> assertThat(row.values()).hasSize(3));
+    cluster.changeSchema(editor -> editor.createTable("rebuilt", "id"));
+    cluster.changeSchema(editor -> editor.addColumn("rebuilt", "d"));
   }
 
   /** All nodes fail as the source rows are deleted, or after the statement has succeeded. */
@@ -450,6 +353,7 @@ class LostBackfillTest {
         cluster.nodes.stream().filter(node -> !node.equals(intactNode)).toList();
     List<DiskImage> copies = copyDisks(damagedNodes);
     int sourceId = cluster.getSchema().findTable("h").getId();
+    int intactRowCount = intactNode.listLedKeys(sourceId).size();
     Promise<Unit> rewrite = intactNode.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
     cluster.simulation.runUntil(
         () -> awaitsStatement ? rewrite.isDone() : intactNode.listLedKeys(sourceId).isEmpty());
@@ -461,7 +365,7 @@ class LostBackfillTest {
     // The damaged partitions have not validated their rows, as after any partially lost rewrite.
     assertIncomplete(cluster, cluster.selectServingNode().readRows("h"));
     cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
-    assertThat(cluster.readRows("incomplete_h")).hasSize(100);
+    assertThat(cluster.readRows("incomplete_h")).hasSize(intactRowCount);
   }
 
   @Test
@@ -599,15 +503,21 @@ class LostBackfillTest {
         .isEqualTo(10_000);
   }
 
+  private static void assertPendingCascadeIsComplete(
+      UnaryOperator<CatalogEditor> earlierEdit, UnaryOperator<CatalogEditor> lostEdit) {
+    TestCluster cluster = deleteParentsDuringLoss(earlierEdit, lostEdit);
+
+    assertThat(cluster.readRows("h").size())
+        .isEqualTo(cluster.readRows("t").size())
+        .isLessThan(100);
+  }
+
   /**
    * Deletes the available parents of {@code t} while the partition that loses {@code lostEdit} is
-   * down. Each row of {@code t} has one child, in the table that is finally named {@code
-   * childName}.
+   * down. Each row of {@code t} has one child in {@code h}.
    */
-  private static void assertPendingCascadeIsComplete(
-      UnaryOperator<CatalogEditor> earlierEdit,
-      UnaryOperator<CatalogEditor> lostEdit,
-      String childName) {
+  private static TestCluster deleteParentsDuringLoss(
+      UnaryOperator<CatalogEditor> earlierEdit, UnaryOperator<CatalogEditor> lostEdit) {
     TestCluster cluster = createUnreplicatedCluster();
     TestNode gatewayNode = cluster.findLeader(Replica.METADATA_GROUP_ID);
     // These columns put an entry into another partition than its row.
@@ -636,15 +546,7 @@ class LostBackfillTest {
     cluster.simulation.runFor(15_000);
     cluster.restartNode(findStoppedNode(cluster));
     cluster.simulation.runFor(15_000);
-    cluster.changeSchema(editor -> editor.renameTable("h", childName));
-
-    assertThat(cluster.readRows(childName).size())
-        .isEqualTo(cluster.readRows("t").size())
-        .isLessThan(100);
-  }
-
-  private static List<Long[]> createRowsWithScatteredKeys() {
-    return LongStream.range(0, 100).mapToObj(key -> new Long[] {key, 0L, 1_000 + key}).toList();
+    return cluster;
   }
 
   private static Promise<List<Row>> readThroughIndex(TestNode node) {

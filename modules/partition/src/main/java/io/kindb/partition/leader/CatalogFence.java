@@ -2,14 +2,12 @@ package io.kindb.partition.leader;
 
 import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Catalog;
-import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.PinnedState;
@@ -113,22 +111,6 @@ public final class CatalogFence {
   /** Returns null unless this leader is deposed, or a log has lost a schema change. */
   private Fence.@Nullable IdRange findUnprovenIds(FenceTag tag) {
     return leadership.fence.findUnprovenIds(tag.version(), Integer.MAX_VALUE);
-  }
-
-  /** As {@link #findRefusal}, for steps that may be in a table whose rows are not repaired yet. */
-  public @Nullable PartitionResponse findStepRefusal(PartitionRequest.ApplySteps request) {
-    PartitionResponse refusal = findRefusal(new FenceTag(request.catalogVersion(), true));
-    Schema schema = leadership.context.schemas().findSchema(request.catalogVersion());
-    if (refusal != null || schema == null || !leadership.fence.hasPendingRepair()) {
-      return refusal;
-    }
-    for (Step step : request.steps().decodeSteps()) {
-      Edge edge = schema.findEdge(step.foreignKeyId());
-      if (edge != null && leadership.fence.isAwaitingRepair(edge.getChild().getId())) {
-        return new PartitionResponse.PartitionBehind();
-      }
-    }
-    return null;
   }
 
   /** A committed cascade waits for the repair of a relation, and is not refused afterwards. */

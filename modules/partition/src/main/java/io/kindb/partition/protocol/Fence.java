@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     recorded
  * @param completedIdBound the relations with lower ids were created by jobs that have ended
  * @param incompleteIds the relations that may lack data, since the partition has lost versions
- * @param repairedIdBound the incomplete relations with lower ids have all rows and reverse-index
- *     entries that can be recovered
+ * @param repairedIdBound the incomplete relations with lower ids have the reverse-index entries of
+ *     all stored rows
  */
 public record Fence(
     long minStepVersion,
@@ -67,7 +67,7 @@ public record Fence(
         && incompleteIds.stream().anyMatch(range -> range.endId() > repairedIdBound);
   }
 
-  /** Returns whether a cascade could miss rows or entries of {@code relationId} that are stored. */
+  /** Returns whether a cascade could miss entries of the reverse index {@code relationId}. */
   public boolean isAwaitingRepair(int relationId) {
     return !incompleteIds.isEmpty()
         && relationId >= repairedIdBound

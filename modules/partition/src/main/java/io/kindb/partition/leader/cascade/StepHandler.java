@@ -7,6 +7,7 @@ import io.kindb.partition.leader.ProposedRows;
 import io.kindb.partition.leader.lock.RowLockHandler;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.CascadePriority;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -68,7 +69,8 @@ public final class StepHandler {
   }
 
   public Promise<PartitionResponse> applySteps(PartitionRequest.ApplySteps request) {
-    PartitionResponse refusal = fence.findStepRefusal(request);
+    PartitionResponse refusal =
+        fence.findRefusal(new FenceTag(request.catalogVersion(), /* cascadeStep= */ true));
     Schema schema = leadership.context.schemas().findSchema(request.catalogVersion());
     if (refusal != null || schema == null) {
       return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());
