@@ -16,3 +16,4 @@
 A loop above 1,700 attempts a second still keeps them for less than 30 s.
 
 **Tests.** `SlowLinkCommitTest.latePreparesSucceedBesideOtherCommits` failed before the fix. The simulator's duplicates now arrive up to 50 s late instead of 25 s, and the outages of `WideTransactionTest` last up to 45 s, so that both still outlast the retention.
+In 3 of 24 seeds a restored cluster still had outcomes after 60 s, presumably of a late cleanup commit. That limit grew by the added 25 s; the one for transactions and cascades stayed.

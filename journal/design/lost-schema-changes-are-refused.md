@@ -15,7 +15,7 @@ and one unavailable partition blocked all writes.
 | A new column in an incomplete table | Refused with 55000, before any version is published | A job that failed later would leave a dropped column, which decodes the same bytes. Only a cluster with a later generation asks the partitions |
 | Undoing a change that no partition has | Kept | It is the only way to keep the rows of a rewrite that a single node, or all nodes, have lost |
 
-The change removed 270 lines of main code and added 141, of which the new check has 75.
+The change removed 270 lines of main code and added 141, of which the new check has 70.
 
 **The cost to users.** After such a loss, a rewritten table lacks the rows of the damaged partitions, where 0.5.0 recovered most of them. In the simulator's case that is 24 of 100 rows. They come from a backup.
 

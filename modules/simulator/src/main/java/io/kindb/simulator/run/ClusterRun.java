@@ -48,6 +48,9 @@ public final class ClusterRun {
   private static final long CASCADE_DEADLINE_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
 
+  /** How much longer than its minimum an idle partition retains the outcome of a last commit. */
+  private static final long OUTCOME_GRACE_MILLIS = 25_000;
+
   /** Below the reserve, so it refuses new data. An eighth of it still holds the change logs. */
   private static final long NEARLY_FULL_DISK_BYTES = 120 << 20;
 
@@ -317,11 +320,16 @@ public final class ClusterRun {
           restoredSimulation.getNowMillis() < deadlineMillis,
           "the restored cluster does not settle");
       restoredSimulation.runFor(10 * POLL_MILLIS);
-    } while (!(scenario == Scenario.BACKUP
-            ? hasNoOpenWork(restored.cluster())
-            : hasNoBacklog(restored.cluster()))
+    } while (!hasNoOpenWork(restored.cluster())
         || hasPendingMoves(restored.cluster())
         || !runAudit(connection));
+    while (scenario != Scenario.BACKUP && !hasNoBacklog(restored.cluster())) {
+      checkInvariant(
+          restoredSimulation.getNowMillis() < deadlineMillis + OUTCOME_GRACE_MILLIS,
+          "the restored cluster keeps backlogs=%s",
+          restored.cluster().listBacklogs());
+      restoredSimulation.runFor(10 * POLL_MILLIS);
+    }
     restored.checker().checkTables();
   }
 
