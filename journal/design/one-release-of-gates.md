@@ -13,8 +13,8 @@ half-upgraded cluster took, and that every later change had to keep correct. The
 | Delete the gates, and keep every reader and converter | -1,496, +324, with tests and docs | A cluster of 0.4.0 or earlier upgrades through 0.5.0, or with a stop of all nodes | Chosen |
 | Also delete the converters, so that older data must pass through 0.5.0 | About 1,600 more, by a count of their files | An old backup or data directory needs an old release | Rejected: stored data must open in every later release |
 
-`RestoreGuard` and its two Raft messages went too, since the restart rule had replaced them in version 5. Five features remain, because they interpret a stored version:
-two in the replay of the metadata log, two at a store's first boot, and one in the change log.
+`RestoreGuard` and its two Raft messages went too, since the restart rule had replaced them in version 5. Four features remain, because they interpret a stored version:
+one in the replay of the metadata log, two at a store's first boot, and one in the change log.
 
 ## What was not mechanical
 

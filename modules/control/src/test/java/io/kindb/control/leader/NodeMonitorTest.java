@@ -54,16 +54,13 @@ class NodeMonitorTest {
   }
 
   @Test
-  void deadMemberIsAwaitedForAnHourOnceTheFeatureIsActive() {
+  void deadMemberIsAwaitedForAnHour() {
     var retention = new LearnerRetention(monitor);
     var members = new TreeMap<>(Map.of(1, REPLACED.withState(Member.State.DEAD)));
     var topology =
         new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), ClusterVersion.LATEST);
 
     assertThat(retention.isAwaited(topology, 1)).isTrue();
-    assertThat(
-            retention.isAwaited(new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), 4), 1))
-        .isFalse();
     nowMillis += LearnerRetention.MAX_SILENCE_MILLIS;
     assertThat(retention.isAwaited(topology, 1)).isFalse();
   }
