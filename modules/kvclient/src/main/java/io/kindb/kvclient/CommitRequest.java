@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.DeletePage.Change;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.RowEvent;
+import io.kindb.partition.protocol.TableScope;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Codec;
@@ -61,6 +62,7 @@ public final class CommitRequest {
   private final FenceTag tag;
   private final WorkClass workClass;
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
+  private final TableScope.Builder scope = new TableScope.Builder();
   private IntSet deletingPartitionIds = IntSets.EMPTY_SET;
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private Int2ObjectMap<DeleteIntent> deleteIntentsByPartitionId = Int2ObjectMaps.emptyMap();
@@ -98,6 +100,7 @@ public final class CommitRequest {
       }
       deletingPartitionIds.add(Keys.getPartitionId(key));
     }
+    scope.addWrite(write);
     getParticipant(write.key()).writes().add(write);
     if (++writeCount == MIN_ENCODED_WRITE_COUNT) {
       List.copyOf(participants.values()).forEach(this::encodeParticipant);
@@ -149,6 +152,10 @@ public final class CommitRequest {
   /** Returns the size of the index entries that the transaction adds or removes. */
   public long getEntryBytes() {
     return entryBytes;
+  }
+
+  TableScope getScope() {
+    return scope.build();
   }
 
   /** Returns the {@code transferMillis} of the prepares. */

@@ -4,6 +4,8 @@ import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.BarrierRequest;
 import io.kindb.partition.protocol.BarrierRequest.Answer;
 import io.kindb.partition.protocol.BarrierRequest.Result;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.TableScope;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
@@ -56,13 +58,30 @@ public final class SharedBarriers {
   private static final class Group {
     final Promise<Long> timestamp = new Promise<>();
     int waiterCount;
+
+    /** Has the tables of all of them. */
+    BarrierRequest request;
+
+    Group(BarrierRequest request) {
+      this.request = request;
+    }
+
+    void addRequest(BarrierRequest added) {
+      waiterCount++;
+      request =
+          new BarrierRequest(
+              added.tag(),
+              added.partitionCount(),
+              /* isNotice= */ false,
+              TableScope.merge(request.tables(), added.tables()));
+    }
   }
 
   private final EventLoop loop;
   private final PartitionRouter router;
   private final ClusterView cluster;
   private final RoundMonitor roundMonitor;
-  private final LinkedHashMap<BarrierRequest, Group> waitingGroups = new LinkedHashMap<>();
+  private final LinkedHashMap<FenceTag, Group> waitingGroups = new LinkedHashMap<>();
   private boolean busy;
 
   /** By node id, whether that coordinator answers a notice that is scheduled or has been sent. */
@@ -168,7 +187,8 @@ public final class SharedBarriers {
 
   /** Yields whether {@code nodeId} has answered. */
   private Promise<Boolean> sendNotice(int nodeId, BarrierRequest request) {
-    var notice = new BarrierRequest(request.tag(), request.partitionCount(), /* isNotice= */ true);
+    var notice =
+        new BarrierRequest(request.tag(), request.partitionCount(), /* isNotice= */ true, null);
     return callCoordinator(nodeId, notice, NOTICE_TIMEOUT_MILLIS)
         .handle(_ -> Promise.of(true), _ -> Promise.of(false));
   }
@@ -194,8 +214,8 @@ public final class SharedBarriers {
   }
 
   private Promise<Long> joinNextBarrier(BarrierRequest request, Runner runner) {
-    Group group = waitingGroups.computeIfAbsent(request, _ -> new Group());
-    group.waiterCount++;
+    Group group = waitingGroups.computeIfAbsent(request.tag(), _ -> new Group(request));
+    group.addRequest(request);
     if (!busy) {
       runNextBarrier(runner);
     }
@@ -211,10 +231,9 @@ public final class SharedBarriers {
   }
 
   private void runFirstGroup(Runner runner) {
-    var next = waitingGroups.pollFirstEntry();
-    Group group = next.getValue();
+    Group group = waitingGroups.pollFirstEntry().getValue();
     long startNanos = loop.getMonotonicNanos();
-    Promise<Long> timestamp = Promise.start(() -> runner.apply(next.getKey()));
+    Promise<Long> timestamp = Promise.start(() -> runner.apply(group.request));
     timestamp.forwardTo(group.timestamp);
     timestamp.onComplete(
         (_, failure) -> {

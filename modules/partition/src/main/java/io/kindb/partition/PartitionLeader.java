@@ -24,6 +24,7 @@ import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Vote;
+import io.kindb.partition.protocol.TableScope;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
@@ -128,7 +129,7 @@ final class PartitionLeader {
 
   /** Completes when the inherited writes may become known. No request may arrive before. */
   Promise<Unit> awaitInheritedBarriers() {
-    return reads.getBarriers().awaitArbiters();
+    return reads.getBarriers().awaitArbiters(() -> null);
   }
 
   private void adoptHandover(Effect.HandOverHistory handover) {
@@ -273,11 +274,12 @@ final class PartitionLeader {
               .openBarrier(open);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) ->
-          delayAcknowledgement(participant.recoverVote(id));
+          delayAcknowledgement(participant.recoverVote(id), /* scope= */ null);
       case PartitionRequest.ApplySteps apply -> steps.applySteps(apply);
       case PartitionRequest.AwaitSteps await -> tombstones.awaitSteps(await);
       case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove.entryKeys());
-      case PartitionRequest.AwaitRows await -> delayAcknowledgement(tombstones.awaitRows(await));
+      case PartitionRequest.AwaitRows await ->
+          delayAcknowledgement(tombstones.awaitRows(await), TableScope.forDeletes(await.keys()));
       case PartitionRequest.ListTombstones _ ->
           participant.awaitPreparedDeletes().then(_ -> tombstones.listRunningRoots());
       case PartitionRequest.UpdateCascadePermit update -> admission.updatePermit(update);
@@ -348,20 +350,21 @@ final class PartitionLeader {
     Supplier<Promise<Vote>> handler =
         () -> tombstones.awaitCascade(request, participant.prepare(sourceNodeId, request));
     // Messages order a step after its delete, and before the acknowledgement of that delete.
-    // But a barrier that has scanned entries relies on the delay of each vote that adds one.
+    // But the partial barrier of a 0.5.0 node relies on the delay of each vote that adds an entry.
     if (request.tag().cascadeStep()) {
       return request.writes().stream().anyMatch(Write.PutEntry.class::isInstance)
-          ? delayAcknowledgement(handler.get())
+          ? delayAcknowledgement(handler.get(), request.scope())
           : handler.get().map(vote -> vote);
     }
-    Promise<Unit> passed = reads.getBarriers().awaitVotePermission();
-    return delayAcknowledgement(passed.isDone() ? handler.get() : dispatchAfter(passed, handler));
+    Promise<Unit> passed = reads.getBarriers().awaitVotePermission(request.scope());
+    return delayAcknowledgement(
+        passed.isDone() ? handler.get() : dispatchAfter(passed, handler), request.scope());
   }
 
   /** Applies to every response after which a gateway may acknowledge a write. */
   private Promise<PartitionResponse> delayAcknowledgement(
-      Promise<? extends PartitionResponse> response) {
-    return response.then(reads.getBarriers()::passBlockingBarriers);
+      Promise<? extends PartitionResponse> response, @Nullable TableScope scope) {
+    return response.then(value -> reads.getBarriers().awaitBlockingBarriers(scope).map(_ -> value));
   }
 
   private Promise<PartitionResponse> allocateSequenceValues(

@@ -302,7 +302,12 @@ class HistoryHandoverTest extends PartitionTestBase {
       TransactionId id, @Nullable BarrierArbiter arbiter) {
     var open =
         new ReadTime.OpenBarrier(
-            id, 100, /* recordsTombstones= */ false, arbiter, BarrierScope.GLOBAL);
+            id,
+            100,
+            /* recordsTombstones= */ false,
+            arbiter,
+            BarrierScope.GLOBAL,
+            /* tables= */ null);
     return partition.send(new PartitionRequest.GetRows(TAG, open, List.of()));
   }
 

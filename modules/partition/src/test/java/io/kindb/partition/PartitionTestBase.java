@@ -71,7 +71,8 @@ abstract class PartitionTestBase {
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
         /* events= */ List.of(),
-        /* transferMillis= */ 0);
+        /* transferMillis= */ 0,
+        /* scope= */ null);
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -147,7 +148,8 @@ abstract class PartitionTestBase {
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
         /* events= */ List.of(),
-        /* transferMillis= */ 0);
+        /* transferMillis= */ 0,
+        /* scope= */ null);
   }
 
   long prepare(Prepare request) {

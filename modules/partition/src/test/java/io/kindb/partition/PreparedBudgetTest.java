@@ -93,6 +93,7 @@ class PreparedBudgetTest extends PartitionTestBase {
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
         /* events= */ List.of(),
-        /* transferMillis= */ 0);
+        /* transferMillis= */ 0,
+        /* scope= */ null);
   }
 }

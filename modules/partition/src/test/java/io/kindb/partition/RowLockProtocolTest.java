@@ -175,6 +175,7 @@ class RowLockProtocolTest extends PartitionTestBase {
         /* deletingPartitionCount= */ 0,
         /* deleteIntent= */ null,
         /* events= */ List.of(),
-        /* transferMillis= */ 0);
+        /* transferMillis= */ 0,
+        /* scope= */ null);
   }
 }

@@ -33,6 +33,9 @@ public enum ClusterFeature {
   /** The image lists gateways, which have no replicas. */
   GATEWAYS(7),
 
+  /** Prepares and global barriers name their tables, and a barrier delays no other commits. */
+  TABLE_SCOPES(7),
+
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4);
 

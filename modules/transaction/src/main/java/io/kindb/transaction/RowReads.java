@@ -66,6 +66,9 @@ public interface RowReads {
   /** Revokes {@link #allowUncertainScans}, for a scan that will meet concurrent commits. */
   void forbidUncertainScans();
 
+  /** Declares that the body reads only {@code tables}, so that its barrier delays no others. */
+  void limitTables(List<TableSchema> tables);
+
   /** Takes a snapshot at which no read restarts the attempt. */
   Promise<Unit> requireGlobalSnapshot();
 

@@ -15,6 +15,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TableScope;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -70,6 +71,8 @@ public final class BarrierTimestamp {
   /** Whether the partitions have reported their debt for the current global barrier. */
   private boolean isDebtReported;
 
+  private @Nullable TableScope tables;
+
   private final List<Integer> expiredPartitionIds = new ArrayList<>(0);
 
   BarrierTimestamp(Gateway gateway, ReadSender sender, boolean recordsTombstones) {
@@ -83,11 +86,12 @@ public final class BarrierTimestamp {
     return request -> {
       var sender = new ReadSender(gateway, request.tag(), request.partitionCount(), () -> {});
       return new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
-          .chooseTimestamp();
+          .chooseTimestamp(request.tables());
     };
   }
 
-  Promise<Long> chooseTimestamp() {
+  Promise<Long> chooseTimestamp(@Nullable TableScope readTables) {
+    tables = readTables;
     return chooseWithBarrier(0);
   }
 
@@ -133,7 +137,7 @@ public final class BarrierTimestamp {
     expiredPartitionIds.clear();
     return runRound(
             new ReadTime.OpenBarrier(
-                id, timeoutMillis, recordsTombstones, arbiter, BarrierScope.GLOBAL))
+                id, timeoutMillis, recordsTombstones, arbiter, BarrierScope.GLOBAL, tables))
         .then(
             clock ->
                 arbiter == null

@@ -3,16 +3,21 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.StatementWaits;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.RangeBarrierRequest;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TableScope;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +70,14 @@ public final class Snapshot {
   private boolean isBarrierRequired;
   private int barrierCount;
   private @Nullable BarrierCoverage coverage;
+
+  /** The tables that the statement may read, or null if those are not known. */
+  private @Nullable List<TableSchema> readTables;
+
+  /** The tables for which the global timestamp keeps I19, or null if it does for all. */
+  private @Nullable TableScope globalScope;
+
+  private boolean hasReadOtherTable;
   private @Nullable SnapshotPin pin;
   private @Nullable StatementWaits waits;
   private @Nullable Promise<?> pendingTimestamp;
@@ -86,8 +99,40 @@ public final class Snapshot {
     close();
     var replacement = new Snapshot(gateway);
     replacement.globalTimestampCount = globalTimestampCount;
+    replacement.readTables = readTables;
     replacement.needsFullPin = needsFullPin || (pin != null && isLongRunning());
     return replacement;
+  }
+
+  /** Declares that the statement reads only {@code tables}, so that no barrier delays others. */
+  public void limitTables(List<TableSchema> tables) {
+    readTables = repeatable || hasReadOtherTable ? null : tables;
+  }
+
+  /**
+   * Must precede the reads of {@code table}. Returns false if they need another global timestamp.
+   */
+  public boolean admitTable(TableSchema table) {
+    if (globalScope == null || globalScope.containsTable(table.getId())) {
+      return true;
+    }
+    hasReadOtherTable = true;
+    readTables = null;
+    return false;
+  }
+
+  /** Returns the scope of the barrier that is about to choose the global timestamp. */
+  @Nullable TableScope selectGlobalScope(Schema schema) {
+    globalScope = null;
+    if (readTables != null && gateway.clusterVersion().isActive(ClusterFeature.TABLE_SCOPES)) {
+      var tableIds = new IntRBTreeSet();
+      readTables.forEach(table -> tableIds.add(table.getId()));
+      Schema previous = gateway.cluster().getSchemas().findSchema(schema.getVersion() - 1);
+      globalScope =
+          TableScope.forReader(
+              tableIds, previous == null ? List.of(schema) : List.of(schema, previous));
+    }
+    return globalScope;
   }
 
   /** Declares whether the attempt can be repeated without an effect, and so needs no full pin. */
@@ -369,6 +414,7 @@ public final class Snapshot {
     if (!repeatable) {
       releasePin();
       pin = null;
+      globalScope = null;
       timestamp = 0;
       coverage = null;
       globalTimestampRequired = true;

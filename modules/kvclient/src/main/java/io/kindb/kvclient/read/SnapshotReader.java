@@ -14,6 +14,7 @@ import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResult;
 import io.kindb.partition.protocol.RangeBarrierRequest;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TableScope;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
@@ -67,7 +68,9 @@ final class SnapshotReader {
     // it.
     Promise<Unit> observation =
         snapshot
-            .measureWait(Phase.GLOBAL_BARRIER, chooseGlobalTimestamp(pinsTombstones))
+            .measureWait(
+                Phase.GLOBAL_BARRIER,
+                chooseGlobalTimestamp(pinsTombstones, snapshot.selectGlobalScope(schema)))
             .then(
                 timestamp -> {
                   snapshot.useGlobalTimestamp(
@@ -80,13 +83,15 @@ final class SnapshotReader {
     return observation;
   }
 
-  private Promise<Long> chooseGlobalTimestamp(boolean pinsTombstones) {
+  private Promise<Long> chooseGlobalTimestamp(boolean pinsTombstones, @Nullable TableScope tables) {
     if (pinsTombstones) {
-      return new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ true).chooseTimestamp();
+      return new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ true)
+          .chooseTimestamp(/* readTables= */ null);
     }
     sender.throwIfCancelled();
     var request =
-        new BarrierRequest(sender.getTag(), sender.getPartitionCount(), /* isNotice= */ false);
+        new BarrierRequest(
+            sender.getTag(), sender.getPartitionCount(), /* isNotice= */ false, tables);
     return sender
         .interruptOnCancel(
             gateway

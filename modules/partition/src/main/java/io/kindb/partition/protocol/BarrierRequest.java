@@ -4,15 +4,18 @@ import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.codec.RecordCodec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks any node for the timestamp of a global snapshot, from a barrier that it opens after this
  * request has arrived (I6).
  *
  * @param isNotice whether the sender runs the barrier itself, and only wants to learn of contention
+ * @param tables those that the snapshot may read
  */
 @Since(5)
-public record BarrierRequest(FenceTag tag, int partitionCount, boolean isNotice) {
+public record BarrierRequest(
+    FenceTag tag, int partitionCount, boolean isNotice, @Since(7) @Nullable TableScope tables) {
   public static final Service<BarrierRequest, Answer> SERVICE =
       new Service<>(35, RecordCodec.create(BarrierRequest.class), RecordCodec.create(Answer.class));
 

@@ -303,6 +303,7 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * @param events this partition's part of them, for the change log
    * @param transferMillis the time that a slow link needs for the rows of all participants. The
    *     repetition of this request, and the recovery of a prepared attempt, wait that much longer
+   * @param scope that of the writes of all participants
    */
   @Tag(6)
   record Prepare(
@@ -319,7 +320,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       @Since(4) int deletingPartitionCount,
       @Since(5) @Nullable DeleteIntent deleteIntent,
       @Since(6) List<RowEvent> events,
-      @Since(6) int transferMillis)
+      @Since(6) int transferMillis,
+      @Since(7) @Nullable TableScope scope)
       implements PartitionRequest<PartitionResponse.Vote> {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;

@@ -40,6 +40,7 @@ public sealed interface ReadTime {
    * @param recordsTombstones whether the snapshot will be pinned with its tombstones
    * @param arbiter if not null, commits wait only for that node. It needs a barrier at all
    *     partitions, because each vote of a commit must reach it
+   * @param tables those that the snapshot may read
    */
   @Tag(4)
   @Since(4)
@@ -48,10 +49,11 @@ public sealed interface ReadTime {
       long timeoutMillis,
       boolean recordsTombstones,
       @Since(6) @Nullable BarrierArbiter arbiter,
-      @Since(6) BarrierScope scope)
+      @Since(6) BarrierScope scope,
+      @Since(7) @Nullable TableScope tables)
       implements ReadTime {
     public OpenBarrier(TransactionId id, long timeoutMillis, boolean recordsTombstones) {
-      this(id, timeoutMillis, recordsTombstones, null, BarrierScope.WIDE);
+      this(id, timeoutMillis, recordsTombstones, null, BarrierScope.GLOBAL, null);
     }
   }
 

@@ -233,6 +233,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
    */
   static Promise<Unit> beginPlan(SessionState state, Plan plan, RowAccess rows) {
     state.checkAccess(plan);
+    if (plan.routines() == null) {
+      rows.getReads().limitTables(plan.tables());
+    }
     if (plan.command().isWrite()) {
       state.checkWritable(plan.command().getOperationName());
     } else if (!plan.hasSideEffects()) {

@@ -175,6 +175,11 @@ final class StatementReads implements RowReads {
   }
 
   @Override
+  public void limitTables(List<TableSchema> tables) {
+    snapshot.limitTables(tables);
+  }
+
+  @Override
   public void forbidUncertainScans() {
     keys.setUncertainScansAllowed(false);
   }
@@ -238,6 +243,9 @@ final class StatementReads implements RowReads {
     if (targetSnapshot != null
         && readsEarlierCatalog()
         && !(targetSnapshot.canRead(table, index) && targetSnapshot.hasColumns(unlockedColumns))) {
+      return Promise.failed(keys.restartWithGlobalTimestamp());
+    }
+    if (!snapshot.admitTable(table)) {
       return Promise.failed(keys.restartWithGlobalTimestamp());
     }
     if (!readTables.contains(table)) {

@@ -3,6 +3,7 @@ package io.kindb.partition.leader.read;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.BarrierArbiter;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TableScope;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.EventLoop;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,10 @@ public final class SnapshotBarriers {
 
     boolean isBlocking() {
       return request.arbiter() == null;
+    }
+
+    boolean overlaps(@Nullable TableScope scope) {
+      return TableScope.overlap(request.tables(), scope);
     }
   }
 
@@ -162,21 +168,19 @@ public final class SnapshotBarriers {
     return id.timestamp() <= watermark || expiredIds.contains(id);
   }
 
-  /** Completes when a commit that arrives now may vote. */
-  public Promise<Unit> awaitVotePermission() {
-    return awaitBarriers(_ -> true);
+  /** Completes when a commit of {@code scope} that arrives now may vote. */
+  public Promise<Unit> awaitVotePermission(@Nullable TableScope scope) {
+    return awaitBarriers(barrier -> barrier.overlaps(scope));
   }
 
   /** Completes when the writes that have their timestamps by now may become known. */
-  public Promise<Unit> awaitArbiters() {
-    return awaitBarriers(barrier -> !barrier.isBlocking());
+  public Promise<Unit> awaitArbiters(Supplier<@Nullable TableScope> scope) {
+    return awaitBarriers(barrier -> !barrier.isBlocking() && barrier.overlaps(scope.get()));
   }
 
-  /** Yields {@code value} when the blocking barriers that are open now have ended. */
-  public <T> Promise<T> passBlockingBarriers(T value) {
-    return barriersById.isEmpty()
-        ? Promise.of(value)
-        : awaitBarriers(Barrier::isBlocking).map(_ -> value);
+  /** Completes when the blocking barriers on {@code scope} that are open now have ended. */
+  public Promise<Unit> awaitBlockingBarriers(@Nullable TableScope scope) {
+    return awaitBarriers(barrier -> barrier.isBlocking() && barrier.overlaps(scope));
   }
 
   private Promise<Unit> awaitBarriers(Predicate<Barrier> filter) {
