@@ -23,6 +23,16 @@ those that asserted a result now assert that the write follows the block, and th
 
 Writers of the table wait for the whole block, and get 40001 after 70 s. A migration that must stay online fills the column in batches outside a block, as on PostgreSQL.
 
+`FlywayMigrationTest` with 62,000 tasks and 500 requests a second, three nodes and the generator on three shared CPUs, one run each. No request failed. The first row is 0.5.0's recorded run, and did not alternate with the others.
+
+| Migration | Duration | p99 of the mix | Slowest request |
+|---|--:|--:|--:|
+| One block, online, in 0.5.0 | 12.6 s | 174 ms | 9.8 s, a delete of a referenced row |
+| One block, under the lock | 5.8 s | 5.4 s | 5.5 s |
+| Batches outside a block, with one column and key less | 12.8 s | 151 ms | 270 ms |
+
+A model tester compared 1,000 random interleavings of a migration and a client with PostgreSQL, in finished and half-finished upgrades. Each equalled a serial order.
+
 ## The upgrade
 
 A node of 0.5.0 still runs the online backfill, and expects writers to claim the tables that they read. Upgraded nodes have no claims. Until cluster version 7 their writers therefore wait while a table
