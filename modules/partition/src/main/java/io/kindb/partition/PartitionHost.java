@@ -200,6 +200,12 @@ public final class PartitionHost implements StateMachine.Factory {
     rowForwarder.setReplicaSelector(selector);
   }
 
+  /** Ends the transactions of a removed gateway now. Large ones would have longer timeouts. */
+  public void releaseLocksOf(int gatewayNodeId) {
+    holderMonitor.removeHoldersOf(gatewayNodeId);
+    visitLeaders(leader -> leader.handleNodeLoss(gatewayNodeId));
+  }
+
   /** Returns whether this loop holds part of a pinned snapshot. Thread-safe. */
   public boolean hasPins() {
     return reads.pins().hasPins();

@@ -142,6 +142,12 @@ public final class Node implements AutoCloseable {
                   runtime.getDisk(),
                   SpillDirectory.NAME)));
     }
+    control.setGatewayRemovalListener(
+        nodeId ->
+            runtime
+                .getEventLoops()
+                .forEach(
+                    loop -> loop.execute(() -> getPartitionHost(loop).releaseLocksOf(nodeId))));
     control.setOperationRateGetter(
         id -> partitionHosts.get(id % partitionHosts.size()).getOperationsPerSecond(id));
 

@@ -40,8 +40,10 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.transaction.RowEvaluator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,8 @@ public final class ControlNode {
   private final ImageWatcher watcher;
   private final @Nullable ClusterTime gatewayTime;
   private final List<Consumer<MetadataLeadership>> leadershipListeners = new ArrayList<>();
+  private IntConsumer gatewayRemovalListener = _ -> {};
+  private Set<Integer> knownGatewayIds = Set.of();
   private final List<ReplicaAgent> agents = new ArrayList<>();
   private final Promise<Gateway> controlGateway = new Promise<>();
   private final Promise<Unit> removal = new Promise<>();
@@ -176,6 +180,11 @@ public final class ControlNode {
   /** Calls {@code listener} on loop 0 whenever this node starts to lead the metadata group. */
   public void addLeadershipListener(Consumer<MetadataLeadership> listener) {
     leadershipListeners.add(listener);
+  }
+
+  /** Calls {@code listener} on loop 0 with each gateway whose removal reaches this node's image. */
+  public void setGatewayRemovalListener(IntConsumer listener) {
+    gatewayRemovalListener = listener;
   }
 
   public ClusterInspector getInspector(EventLoop loop) {
@@ -318,6 +327,7 @@ public final class ControlNode {
     int nodeId = runtime.getNetwork().getLocalNodeId();
     controlLoop.getMessenger().serve(NodeReport.SERVICE, (_, request) -> collectReport(request));
     membership.startPeerSearch(this::isImageFresh);
+    knownGatewayIds = store.getTopology().getGateways().descriptorsById().keySet();
     store.addListener(() -> handleImageChange(nodeId));
     var ready = new Promise<Unit>();
     watcher.start(membership.getDescriptor(), replication).forwardTo(ready);
@@ -384,6 +394,11 @@ public final class ControlNode {
 
   private void handleImageChange(int nodeId) {
     Topology topology = store.getTopology();
+    Set<Integer> gatewayIds = topology.getGateways().descriptorsById().keySet();
+    knownGatewayIds.stream()
+        .filter(id -> !gatewayIds.contains(id))
+        .forEach(gatewayRemovalListener::accept);
+    knownGatewayIds = gatewayIds;
     if (topology.findNodeId(membership.getDescriptor()) != nodeId) {
       removal.complete(Unit.VALUE);
     } else if (!topology.assignments().equals(knownAssignments)) {

@@ -94,7 +94,8 @@ export function describeHealth(status) {
   const failures = listFailures(status);
   const problems = summarizeProblems([...failures, ...listWarnings(status)]);
   if (problems === '') {
-    return { level: 'healthy', text: 'Healthy: every node answers, every partition has a leader and all its replicas, and no statement is blocked for long.' };
+    const gateways = status.gatewayCount > 0 ? ` Gateways: ${status.gatewayCount}.` : '';
+    return { level: 'healthy', text: `Healthy: every node answers, every partition has a leader and all its replicas, and no statement is blocked for long.${gateways}` };
   }
   return failures.length > 0
     ? { level: 'error', text: `Failing: ${problems}.` }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.kvclient.ClusterView;
+import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.HybridClock;
@@ -19,6 +20,7 @@ import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,42 @@ class GatewayTest {
         .allMatch(Promise::isDone)
         .allMatch(result -> result.getValue().error() == null);
     assertThat(listKnownGatewayIds()).isEmpty();
+  }
+
+  @Test
+  void removalEndsTheRowLocksOfALargeTransaction() {
+    for (int start = 2; start < 60_000; start += 10_000) {
+      nodeClient.query(
+          "INSERT INTO t SELECT generate_series(%d, %d)".formatted(start, start + 9_999));
+    }
+    gateway.connect().query("BEGIN; SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked");
+    simulation.runFor(3_000);
+    gateway.getMachine().pause();
+    Promise<SqlResult> delete = nodeClient.execute("DELETE FROM t WHERE id = 1");
+
+    simulation.runFor(REMOVAL_DEADLINE_MILLIS);
+    assertThat(delete.isDone()).isTrue();
+    assertThat(delete.getValue().requireSuccess().getRowCount()).isOne();
+  }
+
+  @Test
+  void removalRecoversAWideCommit() {
+    SimulatedCluster wide = SimulatedCluster.startWithOneLoop(1, 3, 256);
+    SimulatedGateway writer = wide.addGateway();
+    wide.waitUntilReady();
+    wide.connect(0).query("CREATE TABLE t (id int PRIMARY KEY, body text)");
+    Promise<SqlResult> insert =
+        writer
+            .connect()
+            .execute("INSERT INTO t SELECT generate_series(1, 4000), repeat('x', 1000)");
+    IntSupplier preparedCounter =
+        () -> wide.listBacklogs().stream().mapToInt(PartitionHost.Backlog::preparedCount).sum();
+    wide.getSimulation().runUntil(() -> preparedCounter.getAsInt() > 0);
+    writer.getMachine().pause();
+
+    wide.getSimulation().runFor(REMOVAL_DEADLINE_MILLIS);
+    assertThat(insert.isDone()).isFalse();
+    assertThat(preparedCounter.getAsInt()).isZero();
   }
 
   @Test

@@ -69,6 +69,15 @@ public final class HolderMonitor {
     entriesByOrigin.values().forEach(this::queryGateway);
   }
 
+  /** Ends the row locks of all transactions of {@code nodeId}. */
+  public void removeHoldersOf(int nodeId) {
+    for (RowLockTable table : tables.get()) {
+      List.copyOf(table.getHolders()).stream()
+          .filter(holder -> holder.getOwner().getNodeId() == nodeId)
+          .forEach(table::removeHolder);
+    }
+  }
+
   private void queryGateway(List<Entry> entries) {
     List<TransactionId> ids =
         entries.stream().map(entry -> entry.holder.getOwner()).distinct().toList();
