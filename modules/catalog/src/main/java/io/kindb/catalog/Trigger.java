@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.Collections;
 import java.util.HashSet;
@@ -8,12 +9,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row trigger of a {@link Table}.
+ * A trigger of a {@link Table}.
  *
  * @param columnIds those of UPDATE OF
  * @param condition the text of WHEN
  * @param timestampColumnIds if the trigger does nothing but set columns to the current time before
  *     each change, those columns
+ * @param oldTableName that of REFERENCING OLD TABLE
+ * @param newTableName that of REFERENCING NEW TABLE
  */
 public record Trigger(
     int id,
@@ -25,7 +28,10 @@ public record Trigger(
     int routineId,
     List<String> arguments,
     boolean isEnabled,
-    List<Integer> timestampColumnIds) {
+    List<Integer> timestampColumnIds,
+    @Since(7) boolean isForStatement,
+    @Since(7) @Nullable String oldTableName,
+    @Since(7) @Nullable String newTableName) {
   /** When a trigger fires. The last three are those of constraint triggers. */
   public enum Timing {
     @Tag(0)
@@ -47,7 +53,10 @@ public record Trigger(
     @Tag(1)
     DELETE,
     @Tag(2)
-    UPDATE
+    UPDATE,
+    @Tag(3)
+    @Since(7)
+    TRUNCATE
   }
 
   public boolean isBefore() {
@@ -58,8 +67,13 @@ public record Trigger(
     return timing == Timing.INITIALLY_IMMEDIATE || timing == Timing.INITIALLY_DEFERRED;
   }
 
+  public boolean hasTransitionTables() {
+    return oldTableName != null || newTableName != null;
+  }
+
   /**
-   * Returns the triggers of {@code table} that a change fires if their WHEN holds, in their order.
+   * Returns the row and statement triggers of {@code table} that a change fires if their WHEN
+   * holds, in their order.
    *
    * @param assignedColumnIds the columns that an update or a referential action assigns
    */
@@ -83,12 +97,16 @@ public record Trigger(
 
   /**
    * Adds the generated columns that an update computes again. As in PostgreSQL, those are all of
-   * them if the table has a BEFORE UPDATE trigger, which may assign any input.
+   * them if the table has a BEFORE UPDATE row trigger, which may assign any input.
    */
   static Set<Integer> listUpdatedColumnIds(Table table, Set<Integer> assignedColumnIds) {
     boolean updatesAll =
         table.triggers().stream()
-            .anyMatch(trigger -> trigger.isBefore() && trigger.events.contains(Event.UPDATE));
+            .anyMatch(
+                trigger ->
+                    trigger.isBefore()
+                        && !trigger.isForStatement
+                        && trigger.events.contains(Event.UPDATE));
     var columnIds = new HashSet<>(assignedColumnIds);
     for (Column column : table.columns()) {
       if (column.generation() != null
@@ -111,7 +129,10 @@ public record Trigger(
         routineId,
         arguments,
         enabled,
-        timestampColumnIds);
+        timestampColumnIds,
+        isForStatement,
+        oldTableName,
+        newTableName);
   }
 
   public Trigger withExpressions(
@@ -126,6 +147,9 @@ public record Trigger(
         routineId,
         arguments,
         isEnabled,
-        newTimestampColumnIds);
+        newTimestampColumnIds,
+        isForStatement,
+        oldTableName,
+        newTableName);
   }
 }

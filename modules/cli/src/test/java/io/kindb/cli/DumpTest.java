@@ -210,11 +210,18 @@ class DumpTest {
         CREATE TRIGGER a BEFORE INSERT OR UPDATE OF code ON t FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION bump(1);
         CREATE TRIGGER b BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION bump(10);
         ALTER TABLE t DISABLE TRIGGER b;
+        CREATE TABLE totals (total bigint);
+        CREATE FUNCTION add_total() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO public.totals SELECT sum(id) FROM "New"; RETURN NULL; END';
+        CREATE TRIGGER c AFTER INSERT ON t REFERENCING NEW TABLE "New" EXECUTE FUNCTION add_total();
+        CREATE TRIGGER d AFTER DELETE OR TRUNCATE ON t EXECUTE FUNCTION add_total();
         INSERT INTO t (id) VALUES (1)""");
     assertSameAfterRestore(
         "SELECT concat((SELECT v::text FROM v), (SELECT string_agg(pg_get_triggerdef(oid) || tgenabled::text, '' ORDER BY tgname) FROM pg_trigger))");
     assertThat(queryValue("INSERT INTO t (id) VALUES (2) RETURNING code || version"))
         .isEqualTo("c$function$;1");
+    assertThat(queryValue("SELECT string_agg(total::text, ' ' ORDER BY total) FROM totals"))
+        .isEqualTo("1 2");
   }
 
   @Test

@@ -339,6 +339,10 @@ class ImportTest {
         CREATE TRIGGER counted BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION count_write();
         CREATE TRIGGER disabled BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION count_write();
         ALTER TABLE items DISABLE TRIGGER disabled;
+        CREATE TABLE totals (id serial PRIMARY KEY, total bigint);
+        CREATE FUNCTION add_total() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO totals (total) SELECT sum(id) FROM new_rows; RETURN NULL; END';
+        CREATE TRIGGER totaled AFTER INSERT ON items REFERENCING NEW TABLE new_rows EXECUTE FUNCTION add_total();
         INSERT INTO items VALUES (1)""");
     assertSuccess(startImport());
     execute(source, "INSERT INTO items VALUES (2); UPDATE items SET id = 2 WHERE id = 2");
@@ -347,6 +351,8 @@ class ImportTest {
     try (Connection target = connectToTarget(0)) {
       execute(target, "INSERT INTO items VALUES (3)");
       assertThat(queryLines(target, "TABLE listed")).containsExactly("1\t11", "2\t12", "3\t11");
+      assertThat(queryLines(target, "SELECT total FROM totals ORDER BY id"))
+          .containsExactly("1", "2", "3");
     }
   }
 

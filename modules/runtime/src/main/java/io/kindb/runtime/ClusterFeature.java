@@ -33,6 +33,9 @@ public enum ClusterFeature {
   /** The image lists gateways, which have no replicas. */
   GATEWAYS(7),
 
+  /** A trigger can fire for each statement or for TRUNCATE, and can have transition tables. */
+  STATEMENT_TRIGGERS(7),
+
   /** Prepares and global barriers name their tables, and a barrier delays no other commits. */
   TABLE_SCOPES(7),
 

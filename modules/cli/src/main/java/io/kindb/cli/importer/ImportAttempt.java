@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.TableSchema;
 import io.kindb.cli.client.SqlSession;
+import io.kindb.sql.execution.CopyFrom;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -117,11 +118,12 @@ final class ImportAttempt {
       for (SourceTable table : tables) {
         control.setSnapshotLsn(table, 0);
       }
-      control
-          .session()
-          .execute(
-              "TRUNCATE "
-                  + tables.stream().map(SourceTable::sqlName).collect(Collectors.joining(", ")));
+      var session = control.session();
+      session.execute("SET " + CopyFrom.SKIP_TRIGGERS_SETTING + " = on");
+      session.execute(
+          "TRUNCATE "
+              + tables.stream().map(SourceTable::sqlName).collect(Collectors.joining(", ")));
+      session.execute("RESET " + CopyFrom.SKIP_TRIGGERS_SETTING);
     }
     SourceHistory.checkSnapshots(source, control);
     try (SourceSlot.SourceSnapshot snapshot = source.getSlot().exportSnapshot()) {

@@ -101,8 +101,8 @@ final class TriggerScript {
     for (String table : tables) {
       if (random.nextInt(3) > 0) {
         statements.add(
-            "CREATE TRIGGER pass %s INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION pass()"
-                .formatted(pick("BEFORE", "AFTER"), table));
+            "CREATE TRIGGER pass %s INSERT OR UPDATE OR DELETE ON %s FOR EACH %s EXECUTE FUNCTION pass()"
+                .formatted(pick("BEFORE", "AFTER"), table, pick("ROW", "ROW", "STATEMENT")));
       }
     }
     return statements;
@@ -117,23 +117,36 @@ final class TriggerScript {
 
   private String generateTrigger(int index, int writePercentage) {
     boolean isBefore = random.nextInt(3) == 0;
+    boolean isForStatement = random.nextInt(3) == 0;
+    boolean hasTransitionTables = !isBefore && random.nextInt(4) == 0;
     String events =
-        pick(
-            "DELETE",
-            "UPDATE",
-            "UPDATE OR DELETE",
-            "INSERT OR UPDATE",
-            "INSERT OR UPDATE OR DELETE",
-            "UPDATE OF " + pick("a", "b", "id", "v", "a, b"));
+        hasTransitionTables
+            ? pick("INSERT", "UPDATE", "DELETE", "DELETE")
+            : pick(
+                "DELETE",
+                "UPDATE",
+                "UPDATE OR DELETE",
+                "INSERT OR UPDATE",
+                "INSERT OR UPDATE OR DELETE",
+                "UPDATE OF " + pick("a", "b", "id", "v", "a, b"));
     List<String> values =
-        List.of(
-            "coalesce(OLD.id, NEW.id)",
-            "coalesce(NEW.id, OLD.id)",
-            "coalesce(OLD.a, NEW.a)",
-            "coalesce(NEW.b, OLD.b)");
+        isForStatement
+            ? List.of()
+            : List.of(
+                "coalesce(OLD.id, NEW.id)",
+                "coalesce(NEW.id, OLD.id)",
+                "coalesce(OLD.a, NEW.a)",
+                "coalesce(NEW.b, OLD.b)");
     String entry = "TG_NAME, TG_OP, OLD, NEW";
     if (random.nextBoolean()) {
       entry += ", " + describeTable(pickTable());
+    }
+    var referencing = new StringBuilder(hasTransitionTables ? "REFERENCING" : "");
+    for (String version : hasTransitionTables ? List.of("old", "new") : List.<String>of()) {
+      if (!events.equals(version.equals("old") ? "INSERT" : "DELETE")) {
+        referencing.append(" %1$s TABLE %1$s_rows".formatted(version));
+        entry += ", " + describeTable(version + "_rows");
+      }
     }
     var body = new StringBuilder();
     if (random.nextInt(8) > 0) {
@@ -145,7 +158,7 @@ final class TriggerScript {
           "IF length(%1$s) < 5 THEN PERFORM set_config('test.budget', %1$s || 'x', true); %2$s END IF;"
               .formatted(BUDGET, wrapStatement(generateWrite(values))));
     }
-    if (isBefore && random.nextInt(3) == 0) {
+    if (isBefore && !isForStatement && random.nextInt(3) == 0) {
       body.append(
           "IF TG_OP <> 'DELETE' THEN %s; END IF;"
               .formatted(
@@ -158,22 +171,24 @@ final class TriggerScript {
                       "NEW.u := NEW.u + 100",
                       "NEW.id := NEW.id + 100")));
     }
-    if (random.nextInt(8) == 0) {
+    if (!isForStatement && random.nextInt(8) == 0) {
       body.append(
           "IF %s = 2 THEN %s; END IF;"
               .formatted(values.getFirst(), pick("RETURN NULL", "RETURN NULL", "RAISE 'refused'")));
     }
     String constraint =
-        !isBefore && random.nextInt(5) == 0
+        !isBefore && !isForStatement && !hasTransitionTables && random.nextInt(5) == 0
             ? pick("NOT DEFERRABLE", "DEFERRABLE", "INITIALLY DEFERRED")
             : "";
     String condition =
-        events.contains("INSERT") || random.nextInt(4) > 0 ? "" : "WHEN (OLD.id % 2 = 1)";
+        isForStatement || events.contains("INSERT") || random.nextInt(4) > 0
+            ? ""
+            : "WHEN (OLD.id % 2 = 1)";
     return """
         CREATE FUNCTION f%d() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           IF %s <> '' THEN %s END IF;
           IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW; END $$;
-        CREATE %s TRIGGER "%s%d" %s %s ON %s %s FOR EACH ROW %s EXECUTE FUNCTION f%d()"""
+        CREATE %s TRIGGER "%s%d" %s %s ON %s %s %s FOR EACH %s %s EXECUTE FUNCTION f%d()"""
         .formatted(
             index,
             BUDGET,
@@ -185,6 +200,8 @@ final class TriggerScript {
             events,
             pickTable(),
             constraint,
+            referencing,
+            isForStatement ? "STATEMENT" : "ROW",
             condition,
             index);
   }
@@ -206,7 +223,9 @@ final class TriggerScript {
 
   /** Returns a statement that gives the tables new random rows, without firing a trigger. */
   String generateReset() {
-    var sql = new StringBuilder("SET test.budget = ''; TRUNCATE log, " + String.join(", ", tables));
+    var sql = new StringBuilder("SET test.budget = ''; DELETE FROM log");
+    tables.forEach(table -> sql.append("; UPDATE %s SET a = NULL, b = NULL".formatted(table)));
+    tables.forEach(table -> sql.append("; DELETE FROM " + table));
     for (String table : tables) {
       sql.append(
           "; INSERT INTO %s SELECT n, n, NULL, NULL, 0 FROM generate_series(1, %d) n"

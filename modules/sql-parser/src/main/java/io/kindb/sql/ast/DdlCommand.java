@@ -125,7 +125,9 @@ public sealed interface DdlCommand {
   record Drop(RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements DdlCommand {}
 
-  record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
+  /** TRUNCATE. With {@code skipsTriggers}, the session fires those itself. */
+  record Truncate(
+      List<QualifiedName> tables, boolean restartIdentity, boolean cascade, boolean skipsTriggers)
       implements DdlCommand {}
 
   /** LOCK TABLE, in a mode that excludes other writers. */

@@ -39,7 +39,7 @@ public sealed interface RoutineCommand {
   record AlterFunction(Reference function, @Nullable String newName, @Nullable String ownerName)
       implements RoutineCommand {}
 
-  /** When a trigger fires. {@code events} are insert, update and delete. */
+  /** When a trigger fires. {@code events} are insert, update, delete and truncate. */
   record Firing(
       boolean isBefore,
       List<String> events,
@@ -47,7 +47,12 @@ public sealed interface RoutineCommand {
       @Nullable String condition,
       boolean isConstraint,
       boolean isDeferrable,
-      boolean isInitiallyDeferred) {}
+      boolean isInitiallyDeferred,
+      boolean isForStatement,
+      List<TransitionTable> transitionTables) {}
+
+  /** An item of REFERENCING. */
+  record TransitionTable(boolean isNew, String name) {}
 
   /** CREATE TRIGGER. */
   record CreateTrigger(

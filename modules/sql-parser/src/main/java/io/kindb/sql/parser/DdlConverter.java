@@ -142,7 +142,10 @@ final class DdlConverter {
         node.readRules(RULE_only_table_multiply, NameConverter::readTableName);
     node.acceptTokens(CONTINUE, IDENTITY);
     return new Truncate(
-        tables, node.acceptTokens(RESTART, IDENTITY), NameConverter.readCascade(node));
+        tables,
+        node.acceptTokens(RESTART, IDENTITY),
+        NameConverter.readCascade(node),
+        /* skipsTriggers= */ false);
   }
 
   static DdlCommand convertLockTable(SyntaxNode node) {

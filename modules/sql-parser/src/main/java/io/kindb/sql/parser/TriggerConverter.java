@@ -1,6 +1,5 @@
 package io.kindb.sql.parser;
 
-import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.QualifiedName;
@@ -69,8 +68,9 @@ final class TriggerConverter extends ClauseReader {
     var events = new ArrayList<String>();
     List<String> columnNames = List.of();
     do {
-      if (!isWord("insert", "update", "delete") || isWord(events.toArray(String[]::new))) {
-        throw isWord("truncate") ? createUnsupportedError() : createSyntaxError();
+      if (!isWord("insert", "update", "delete", "truncate")
+          || isWord(events.toArray(String[]::new))) {
+        throw createSyntaxError();
       }
       events.add(readIdentifier());
       if (events.getLast().equals("update") && acceptWord("of")) {
@@ -84,11 +84,18 @@ final class TriggerConverter extends ClauseReader {
         isConstraint
             && !acceptPhrase("initially", "immediate")
             && acceptPhrase("initially", "deferred");
-    if (isWord("from", "referencing")) {
+    if (isWord("from")) {
       throw createUnsupportedError();
     }
-    if (!acceptPhrase("for", "each", "row") && !acceptPhrase("for", "row")) {
-      throw SqlException.createUnsupported("a trigger FOR EACH STATEMENT");
+    List<RoutineCommand.TransitionTable> transitionTables =
+        !isConstraint && acceptWord("referencing") ? readTransitionTables() : List.of();
+    boolean isForRow = acceptPhrase("for", "each", "row") || acceptPhrase("for", "row");
+    if (!isForRow && isConstraint) {
+      throw createSyntaxError();
+    }
+    if (!isForRow && acceptWord("for")) {
+      acceptWord("each");
+      requireWord("statement");
     }
     String condition = null;
     if (acceptPhrase("when", "(")) {
@@ -106,9 +113,28 @@ final class TriggerConverter extends ClauseReader {
             condition,
             isConstraint,
             isDeferrable || isDeferred,
-            isDeferred);
+            isDeferred,
+            !isForRow,
+            transitionTables);
     return new RoutineCommand.CreateTrigger(
         name, table, replaces, firing, readQualifiedName(), readEnclosedList(this::readArgument));
+  }
+
+  private List<RoutineCommand.TransitionTable> readTransitionTables() {
+    var tables = new ArrayList<RoutineCommand.TransitionTable>();
+    do {
+      boolean isNew = acceptWord("new");
+      if (!isNew) {
+        requireWord("old");
+      }
+      if (isWord("row")) {
+        throw createUnsupportedError();
+      }
+      requireWord("table");
+      acceptWord("as");
+      tables.add(new RoutineCommand.TransitionTable(isNew, readIdentifier()));
+    } while (isWord("old", "new"));
+    return tables;
   }
 
   /** PostgreSQL stores the value of a 32-bit integer, and any other argument as it is written. */

@@ -152,6 +152,12 @@ final class FromBinder {
       readsWorkingTable |= commonTable instanceof RecursiveBinder;
       return addDerived(commonTable.planReference(environment), List.of(), alias);
     }
+    VariableBinder variables = environment.variables();
+    BoundQuery transitionTable =
+        variables == null ? null : variables.findTransitionTable(relation.name());
+    if (transitionTable != null) {
+      return addDerived(transitionTable, List.of(), alias);
+    }
     VirtualTable virtualTable = context.findSystemTable(relation.name());
     if (virtualTable != null) {
       return addDerived(

@@ -128,8 +128,11 @@ public final class RoutineBindings {
     List<Trigger> triggers = Trigger.selectTriggers(table.getTable(), event, assignedColumnIds);
     for (Trigger trigger : triggers) {
       Routine routine = Routine.getRoutine(context.getCatalog(), trigger.routineId());
-      // The other triggers follow all rows.
-      ordersRows |= recordRoutine(routine).dependsOnOrder() && trigger.isBefore();
+      // The other triggers precede or follow all rows.
+      ordersRows |=
+          recordRoutine(routine).dependsOnOrder()
+              && trigger.isBefore()
+              && !trigger.isForStatement();
 
       firesLateTriggers |= !trigger.isBefore();
     }

@@ -6,7 +6,12 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Procedure;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundParameter;
+import io.kindb.sql.expression.BoundSetCall;
 import io.kindb.sql.expression.RowValues;
+import io.kindb.sql.expression.SetFunction;
+import io.kindb.sql.expression.Signature;
+import io.kindb.sql.logical.LogicalPlan.ValuesNode;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,6 +51,27 @@ record VariableBinder(Variables variables) {
       case USE_COLUMN -> null;
       case ERROR -> throw createAmbiguityError(name.name() + ".*");
     };
+  }
+
+  /** Returns the plan that reads the transition table {@code name}, or null if there is none. */
+  @Nullable BoundQuery findTransitionTable(QualifiedName name) {
+    BoundExpression variable =
+        name.schema() == null
+            ? variables.findVariable(null, Variables.getTransitionKey(name.name()))
+            : null;
+    if (!(variable instanceof BoundParameter(int index, SqlType rowType))) {
+      return null;
+    }
+    var rows =
+        new SetFunction(
+            Signature.of(name.name(), rowType),
+            arguments -> ((Iterable<?>) arguments.getValue(0)).iterator());
+    var calls = new CallCollector(0);
+    BoundExpression row =
+        calls.addSetCall(
+            new BoundSetCall(rows, List.of(new BoundParameter(index, SqlType.ANY_ARRAY)), rowType));
+    return BoundQuery.project(
+        calls.planSetCalls(ValuesNode.ONE_EMPTY_ROW, 0, List.of()), listFields(row));
   }
 
   private static SqlException createAmbiguityError(String name) {

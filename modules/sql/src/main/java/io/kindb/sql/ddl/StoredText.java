@@ -182,7 +182,10 @@ record StoredText(
                     old,
                     expressions ->
                         TriggerConditions.createProbe(
-                            expressions.getFunctions(), table, trigger.events()),
+                            expressions.getFunctions(),
+                            table,
+                            trigger.events(),
+                            trigger.isForStatement()),
                     writer));
   }
 

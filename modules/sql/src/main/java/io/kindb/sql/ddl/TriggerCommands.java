@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.Trigger;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
@@ -31,12 +32,14 @@ record TriggerCommands(
             .map(event -> Trigger.Event.valueOf(event.toUpperCase(Locale.ROOT)))
             .sorted()
             .toList();
+    checkLevel(firing, events);
     String condition =
         firing.condition() == null
             ? null
             : expressions.resolveConstants(
                 firing.condition(),
-                TriggerConditions.createProbe(expressions.getFunctions(), table, events));
+                TriggerConditions.createProbe(
+                    expressions.getFunctions(), table, events, firing.isForStatement()));
     Routine routine = resolveFunction(create.function());
     Trigger existing = findTrigger(table, create.name());
     if (existing != null && !create.replaces()) {
@@ -60,7 +63,10 @@ record TriggerCommands(
             routine.id(),
             create.arguments(),
             true,
-            List.of());
+            List.of(),
+            firing.isForStatement(),
+            findTransitionName(firing, /* isNew= */ false),
+            findTransitionName(firing, /* isNew= */ true));
     Trigger trigger =
         bound.withExpressions(bound.condition(), listTimestampColumnIds(table, bound, routine));
     draft.editTable(
@@ -80,6 +86,54 @@ record TriggerCommands(
               "a delete that cascades to trigger \"%s\" runs its cascade inside its transaction, within the size limit of a transaction"
                   .formatted(trigger.name())));
     }
+  }
+
+  /** Checks the clauses that depend on FOR EACH, and those of REFERENCING. */
+  private void checkLevel(RoutineCommand.Firing firing, List<Trigger.Event> events) {
+    boolean hasTruncate = events.contains(Trigger.Event.TRUNCATE);
+    if (hasTruncate && !firing.isForStatement()) {
+      throw SqlException.createUnsupported("a TRUNCATE trigger FOR EACH ROW");
+    }
+    List<RoutineCommand.TransitionTable> tables = firing.transitionTables();
+    if (firing.isForStatement() || !tables.isEmpty()) {
+      draft.checkFeature(
+          ClusterFeature.STATEMENT_TRIGGERS, "a trigger FOR EACH STATEMENT or with REFERENCING");
+    }
+    if (tables.isEmpty()) {
+      return;
+    }
+    if (firing.isBefore()) {
+      throw createDefinitionError("only an AFTER trigger can have transition tables");
+    }
+    if (hasTruncate || events.size() > 1 || !firing.columnNames().isEmpty()) {
+      throw SqlException.createUnsupported(
+          "a transition table in a trigger with TRUNCATE, several events or a column list");
+    }
+    for (RoutineCommand.TransitionTable table : tables) {
+      String clause = table.isNew() ? "NEW TABLE" : "OLD TABLE";
+      if (events.contains(table.isNew() ? Trigger.Event.DELETE : Trigger.Event.INSERT)) {
+        throw createDefinitionError(
+            "a trigger on %s has no %s".formatted(events.getFirst(), clause));
+      }
+      if (tables.stream().filter(other -> other.isNew() == table.isNew()).count() > 1) {
+        throw createDefinitionError(clause + " cannot be specified multiple times");
+      }
+    }
+    if (tables.size() > 1 && tables.getFirst().name().equals(tables.getLast().name())) {
+      throw createDefinitionError("OLD TABLE and NEW TABLE need different names");
+    }
+  }
+
+  private static SqlException createDefinitionError(String message) {
+    return new SqlException(SqlState.INVALID_OBJECT_DEFINITION, message);
+  }
+
+  private static @Nullable String findTransitionName(RoutineCommand.Firing firing, boolean isNew) {
+    return firing.transitionTables().stream()
+        .filter(table -> table.isNew() == isNew)
+        .map(RoutineCommand.TransitionTable::name)
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean movesActionIntoTransaction(ForeignKey key, Table table, Trigger trigger) {
@@ -109,6 +163,7 @@ record TriggerCommands(
   static List<Integer> listTimestampColumnIds(Table table, Trigger trigger, Routine routine) {
     List<String> names =
         trigger.isBefore()
+                && !trigger.isForStatement()
                 && (trigger.condition() == null
                     || RoutineText.holdsForEveryChange(trigger.condition()))
             ? RoutineText.listTimestampColumns(routine.body())

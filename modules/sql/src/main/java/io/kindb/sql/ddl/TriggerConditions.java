@@ -25,7 +25,7 @@ final class TriggerConditions {
   private TriggerConditions() {}
 
   static StringLiterals.Probe createProbe(
-      FunctionRegistry functions, Table table, List<Trigger.Event> events) {
+      FunctionRegistry functions, Table table, List<Trigger.Event> events, boolean isForStatement) {
     BoundExpression row = new BoundColumn(0, RoutineTypes.createRowType(table), -1);
     BindingScope scope =
         node -> {
@@ -33,7 +33,9 @@ final class TriggerConditions {
           if (name == null) {
             return null;
           }
-          if (events.contains(name.equals("old") ? Trigger.Event.INSERT : Trigger.Event.DELETE)) {
+          if (isForStatement
+              || events.contains(
+                  name.equals("old") ? Trigger.Event.INSERT : Trigger.Event.DELETE)) {
             throw new SqlException(
                 SqlState.INVALID_OBJECT_DEFINITION,
                 "the trigger's WHEN condition cannot reference %s values"

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.copy.CopyFormat;
@@ -48,8 +49,8 @@ public record CopyFrom(
   public static final String OVERSIZED_ROWS_SETTING = DumpMarkers.LOADING_SETTING;
 
   /**
-   * With the value {@code on}, a COPY or an INSERT without DO UPDATE fires no trigger, as a restore
-   * needs. It takes the privilege to disable one.
+   * With the value {@code on}, a COPY, a TRUNCATE or an INSERT without DO UPDATE fires no trigger,
+   * as a restore needs. It takes the privilege to disable one.
    */
   public static final String SKIP_TRIGGERS_SETTING = "kindb.skip_insert_triggers";
 
@@ -64,25 +65,30 @@ public record CopyFrom(
     // Rows that are read during a table lock could not commit after its block.
     frame.getRowWrites().checkWritable(constraints.table());
     String chunkId = frame.findSetting(BULK_CHUNK_SETTING);
-    RowWrites writes = frame.getRowWrites();
+
     return RowSource.defer(
         frame
             .disableRetry()
             .then(
                 _ ->
                     chunkId == null || chunkId.isEmpty()
-                        ? Promise.of(
-                            beginCopy(
-                                frame,
-                                RowTriggers.findForInserts(frame, constraints),
-                                writes::awaitWriteMemory,
-                                (values, limitsRowSize) ->
-                                    writes.insertRow(constraints.table(), values, limitsRowSize)))
+                        ? Promise.of(beginPlainCopy(frame))
                         : beginBulkCopy(frame, chunkId)));
   }
 
   private interface RowSink {
     void addRow(@Nullable Object[] values, boolean limitsRowSize);
+  }
+
+  private RowSource beginPlainCopy(Frame frame) {
+    RowWrites writes = frame.getRowWrites();
+    RowTriggers triggers = RowTriggers.findForInserts(frame, constraints);
+    RowSink sink =
+        (values, limitsRowSize) -> writes.insertRow(constraints.table(), values, limitsRowSize);
+    return RowTriggers.openStatement(
+        triggers,
+        List.of(Trigger.Event.INSERT),
+        () -> beginCopy(frame, triggers, writes::awaitWriteMemory, sink));
   }
 
   /**

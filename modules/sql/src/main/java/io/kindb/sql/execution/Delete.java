@@ -6,6 +6,7 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.WaitPolicy;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 public record Delete(Operator input, RowLocker locker, TableSchema table) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    RowTriggers triggers = RowTriggers.findForDeletes(frame, table);
+    return RowTriggers.openStatement(
+        triggers, List.of(Trigger.Event.DELETE), () -> deleteRows(frame, triggers));
+  }
+
+  private RowSource deleteRows(Frame frame, @Nullable RowTriggers triggers) {
     int handleIndex = table.getTable().columns().size();
     RowSource targets =
         locker.locksTargets(frame)
@@ -36,7 +43,7 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
                         locker.lockRows(frame, rows, RowLockMode.DELETE, WaitPolicy.WAIT)))
             : input.openMeasured(frame, NO_LIMIT);
     RowSource source = RowWindow.splitForWrites(frame, targets);
-    RowTriggers triggers = RowTriggers.findForDeletes(frame, table);
+
     if (triggers != null) {
       return source.mapBatches(
           batch ->

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs the functions and triggers that a plan calls. */
 public interface RoutineRunner {
   /**
-   * The change of one row, with the triggers that it has yet to fire. The values are indexed by
-   * column id, and null where the event has none.
+   * The change of one row, or a whole statement, with the triggers that it has yet to fire. The
+   * values are indexed by column id, and null where the event has none.
    *
    * @param assignedColumnIds those that an update and its BEFORE triggers so far have assigned
+   * @param transitionTables null unless a queued trigger is for the statement, or has REFERENCING
    */
   record Firing(
       TableSchema table,
@@ -26,10 +27,25 @@ public interface RoutineRunner {
       Trigger.Event event,
       @Nullable Object @Nullable [] oldValues,
       @Nullable Object @Nullable [] newValues,
-      Set<Integer> assignedColumnIds) {
+      Set<Integer> assignedColumnIds,
+      @Nullable TransitionTables transitionTables) {
+    public static Firing forStatement(
+        TableSchema table, List<Trigger> triggers, Trigger.Event event) {
+      return new Firing(table, triggers, event, null, null, Set.of(), null);
+    }
+
+    boolean isForStatement() {
+      return oldValues == null && newValues == null;
+    }
+
+    Firing withTransitionTables(TransitionTables tables) {
+      return new Firing(table, triggers, event, oldValues, newValues, assignedColumnIds, tables);
+    }
+
     /** Returns the firing of {@code laterTriggers}, which follow the write and assign nothing. */
     public Firing withTriggers(List<Trigger> laterTriggers) {
-      return new Firing(table, laterTriggers, event, oldValues, newValues, Set.of());
+      return new Firing(
+          table, laterTriggers, event, oldValues, newValues, Set.of(), transitionTables);
     }
 
     /** Returns the row that a BEFORE trigger returns to let the change proceed. */
@@ -41,7 +57,7 @@ public interface RoutineRunner {
     public Firing withResult(@Nullable Object[] values, Set<Integer> columnIds) {
       return newValues == null
           ? this
-          : new Firing(table, triggers, event, oldValues, values, columnIds);
+          : new Firing(table, triggers, event, oldValues, values, columnIds, transitionTables);
     }
 
     Firing withValues(@Nullable Object[] values) {

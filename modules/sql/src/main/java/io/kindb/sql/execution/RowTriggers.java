@@ -1,6 +1,7 @@
 package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import io.kindb.catalog.ActionTriggers;
 import io.kindb.catalog.Edge;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,13 @@ final class RowTriggers {
   private final Map<Trigger.Event, List<Trigger>> triggersByEvent =
       new EnumMap<>(Trigger.Event.class);
 
+  private final Map<Trigger.Event, List<Trigger>> statementTriggersByEvent =
+      new EnumMap<>(Trigger.Event.class);
+
+  /** Those of the running statement or action, for the events whose triggers read them. */
+  private final Map<Trigger.Event, TransitionTables> transitionTablesByEvent =
+      new EnumMap<>(Trigger.Event.class);
+
   /** The referenced columns that an update has changed so far. */
   private final Set<Integer> changedKeyColumnIds = new HashSet<>();
 
@@ -42,8 +51,11 @@ final class RowTriggers {
     this.table = table;
     routines = frame.getExecution().getRoutines();
     for (Trigger.Event event : Trigger.Event.values()) {
-      triggersByEvent.put(
-          event, Trigger.selectTriggers(table.getTable(), event, assignedColumnIds));
+      Map<Boolean, List<Trigger>> triggersByLevel =
+          Trigger.selectTriggers(table.getTable(), event, assignedColumnIds).stream()
+              .collect(partitioningBy(Trigger::isForStatement));
+      triggersByEvent.put(event, requireNonNull(triggersByLevel.get(false)));
+      statementTriggersByEvent.put(event, requireNonNull(triggersByLevel.get(true)));
     }
   }
 
@@ -69,7 +81,7 @@ final class RowTriggers {
   static @Nullable RowTriggers findForInserts(Frame frame, RowConstraints constraints) {
     RowTriggers triggers = findForWrites(frame, constraints);
     if (triggers == null
-        || triggers.getTriggers(Trigger.Event.INSERT).isEmpty()
+        || !triggers.hasTriggers(Trigger.Event.INSERT)
         || !"on".equals(frame.findSetting(CopyFrom.SKIP_TRIGGERS_SETTING))) {
       return triggers;
     }
@@ -90,7 +102,7 @@ final class RowTriggers {
     if (!ActionTriggers.listTriggeredTableIds(frame.getCatalog(), table, null, usesUtc).isEmpty()) {
       triggers.routines.getQueue().recordTriggeredActions();
     }
-    return triggers.getTriggers(Trigger.Event.DELETE).isEmpty() ? null : triggers;
+    return triggers.hasTriggers(Trigger.Event.DELETE) ? triggers : null;
   }
 
   private static boolean usesRoutines(Frame frame) {
@@ -121,11 +133,84 @@ final class RowTriggers {
     return requireNonNull(triggersByEvent.get(event));
   }
 
+  private List<Trigger> getStatementTriggers(Trigger.Event event) {
+    return requireNonNull(statementTriggersByEvent.get(event));
+  }
+
+  private boolean hasTriggers(Trigger.Event event) {
+    return !getTriggers(event).isEmpty() || !getStatementTriggers(event).isEmpty();
+  }
+
+  /**
+   * Opens an operator's {@code writer} between the statement triggers of its {@code events}, which
+   * end in the reverse order.
+   */
+  static RowSource openStatement(
+      @Nullable RowTriggers triggers, List<Trigger.Event> events, Supplier<RowSource> writer) {
+    if (triggers == null || events.stream().noneMatch(triggers::needsStatementEvents)) {
+      return writer.get();
+    }
+    Promise<RowSource> source =
+        Batches.forEachSerially(events, triggers::beginStatement).map(_ -> writer.get());
+    var openEvents = new ArrayList<>(events.reversed());
+    return () ->
+        source
+            .then(RowSource::readBatch)
+            .then(
+                batch ->
+                    batch.isEmpty()
+                        ? Batches.forEachSerially(openEvents, triggers::endStatement)
+                            .andFinally(openEvents::clear)
+                            .map(_ -> batch)
+                        : Promise.of(batch));
+  }
+
+  private boolean needsStatementEvents(Trigger.Event event) {
+    return hasTrigger(event, trigger -> trigger.isForStatement() || trigger.hasTransitionTables());
+  }
+
+  /** As in PostgreSQL, the triggers count whether or not they fire. */
+  private boolean hasTrigger(Trigger.Event event, Predicate<Trigger> filter) {
+    for (Trigger trigger : table.getTable().triggers()) {
+      if (trigger.events().contains(event) && filter.test(trigger)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Must precede the first row of a statement or action. */
+  Promise<Unit> beginStatement(Trigger.Event event) {
+    if (!needsStatementEvents(event)) {
+      return Promise.done();
+    }
+    TransitionTables tables = routines.getQueue().openTransitionTables(table, event);
+    if (hasTrigger(event, Trigger::hasTransitionTables)) {
+      transitionTablesByEvent.put(event, tables);
+    }
+    if (tables.hasFiredBeforeTriggers) {
+      return Promise.done();
+    }
+    tables.hasFiredBeforeTriggers = true;
+    return routines
+        .fireBefore(Firing.forStatement(table, getStatementTriggers(event), event))
+        .map(_ -> Unit.VALUE);
+  }
+
+  /** Must follow the last row of a statement or action. */
+  Promise<Unit> endStatement(Trigger.Event event) {
+    return hasTrigger(event, trigger -> trigger.isForStatement() && !trigger.isBefore())
+        ? routines
+            .getQueue()
+            .addStatementFiring(Firing.forStatement(table, getStatementTriggers(event), event))
+        : Promise.done();
+  }
+
   private Firing createFiring(
       Trigger.Event event,
       @Nullable Object @Nullable [] oldValues,
       @Nullable Object @Nullable [] newValues) {
-    return new Firing(table, getTriggers(event), event, oldValues, newValues, Set.of());
+    return new Firing(table, getTriggers(event), event, oldValues, newValues, Set.of(), null);
   }
 
   /** Yields the validated row to insert, unless a trigger skips it. */
@@ -219,7 +304,12 @@ final class RowTriggers {
         .map(_ -> Unit.VALUE);
   }
 
-  private Promise<Unit> queueAfter(Firing firing) {
+  private Promise<Unit> queueAfter(Firing change) {
+    TransitionTables tables = transitionTablesByEvent.get(change.event());
+    Firing firing = tables == null ? change : change.withTransitionTables(tables);
+    if (tables != null) {
+      tables.addRows(firing);
+    }
     for (Trigger trigger : firing.triggers()) {
       if (!trigger.isBefore()) {
         return routines.getQueue().addFiring(firing);

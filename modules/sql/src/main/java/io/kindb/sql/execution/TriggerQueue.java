@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,8 @@ public final class TriggerQueue {
 
   private record ActionTarget(int tableId, Set<Integer> assignedColumnIds) {}
 
+  private record TableEvent(int tableId, Trigger.Event event) {}
+
   /** Starts the names of PostgreSQL's internal triggers. */
   private static final String FOREIGN_KEY_NAME = "RI_ConstraintTrigger_";
 
@@ -54,6 +55,8 @@ public final class TriggerQueue {
   private final RoutineRunner runner;
   private final Map<ActionTarget, RowTriggers> triggersByTarget = new HashMap<>(0);
   private final Map<Integer, RowConstraints> constraintsByTableId = new HashMap<>(0);
+
+  private final Map<TableEvent, TransitionTables> transitionTablesByEvent = new HashMap<>(0);
 
   /** The firings of the next level. */
   private List<Firing> firings = new ArrayList<>();
@@ -106,6 +109,34 @@ public final class TriggerQueue {
               }
               return unit;
             });
+  }
+
+  /** Returns the tables that the next rows of {@code event} on {@code table} belong to. */
+  TransitionTables openTransitionTables(TableSchema table, Trigger.Event event) {
+    return transitionTablesByEvent.compute(
+        new TableEvent(table.getId(), event),
+        (_, tables) -> tables == null || tables.isClosed ? new TransitionTables() : tables);
+  }
+
+  /** Queues the AFTER STATEMENT triggers of a statement or action that has just ended. */
+  Promise<Unit> addStatementFiring(Firing firing) {
+    TransitionTables tables = openTransitionTables(firing.table(), firing.event());
+    if (!firings.isEmpty() && isLastFiring(firings.getLast(), tables)) {
+      firings.removeLast();
+      writeCounts.removeInt(writeCounts.size() - 1);
+    }
+    int earlierCount = firings.size();
+    return addFiring(firing.withTransitionTables(tables))
+        .map(
+            unit -> {
+              tables.lastFiring = firings.size() > earlierCount ? firings.getLast() : null;
+              return unit;
+            });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The firings of all actions are equal.
+  private static boolean isLastFiring(Firing firing, TransitionTables tables) {
+    return tables.lastFiring == firing;
   }
 
   /** The rows count in the transaction's size, so a queued firing adds only its list. */
@@ -200,25 +231,44 @@ public final class TriggerQueue {
             })
         .then(
             _ ->
-                Batches.forEachSerially(
-                    levelFirings,
-                    firing ->
-                        fireAroundForeignKeys(firing, levelCounts.getInt(nextIndex[0]++))
-                            .then(
-                                _ -> {
-                                  projection.recordFiring(firing);
-                                  return frame.getExecution().recordProgress(ROWS_PER_FIRING);
-                                })));
+                Promise.repeatWhile(
+                    () -> {
+                      int index = nextIndex[0]++;
+                      if (index == levelFirings.size()) {
+                        return Promise.of(false);
+                      }
+                      // The list does not retain a firing beside the rows that it writes.
+                      Firing firing = levelFirings.set(index, levelFirings.getFirst());
+                      return fireAroundForeignKeys(firing, levelCounts.getInt(index))
+                          .then(
+                              _ -> {
+                                projection.recordFiring(firing);
+                                return frame.getExecution().recordProgress(ROWS_PER_FIRING);
+                              })
+                          .map(_ -> true);
+                    }));
   }
 
   private Promise<Unit> fireAroundForeignKeys(Firing firing, int writeCount) {
-    Predicate<Trigger> isEarly = trigger -> trigger.name().compareTo(FOREIGN_KEY_NAME) < 0;
     return Batches.forEachSerially(
         firing.triggers(),
-        trigger ->
-            advanceForeignKeys(isEarly.test(trigger) ? writeCount - 1 : writeCount)
-                .then(_ -> runner.fireTrigger(frame, firing, trigger))
-                .map(_ -> Unit.VALUE));
+        trigger -> {
+          boolean isEarly =
+              !trigger.isForStatement() && trigger.name().compareTo(FOREIGN_KEY_NAME) < 0;
+          return advanceForeignKeys(isEarly ? writeCount - 1 : writeCount)
+              .then(_ -> fireTrigger(firing, trigger));
+        });
+  }
+
+  private Promise<Unit> fireTrigger(Firing firing, Trigger trigger) {
+    TransitionTables tables = firing.transitionTables();
+    if (tables != null) {
+      if (firing.isForStatement() && !isLastFiring(firing, tables)) {
+        return Promise.done();
+      }
+      tables.isClosed |= trigger.hasTransitionTables();
+    }
+    return runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE);
   }
 
   /** Makes the foreign keys of the first {@code writeCount} writes due. */
@@ -249,20 +299,26 @@ public final class TriggerQueue {
   }
 
   private Promise<Unit> runAction(ForeignKeyEvents.Action action) {
-    if (action.getRows().isEmpty()) {
+    TableSchema table = action.getTable();
+    if (action.getRows().isEmpty() && table.getTable().triggers().isEmpty()) {
       return Promise.done();
     }
-    TableSchema table = action.getTable();
     RowTriggers triggers =
         triggersByTarget.computeIfAbsent(
             new ActionTarget(table.getId(), action.getAssignedColumnIds()),
             target -> new RowTriggers(frame, table, target.assignedColumnIds));
-    return Batches.forEachSerially(
-        action.getRows(),
-        row ->
-            triggers
-                .applyAction(action, row, () -> getConstraints(table))
-                .then(_ -> frame.getExecution().recordProgress(1)));
+    Trigger.Event event = action.deletesRows() ? Trigger.Event.DELETE : Trigger.Event.UPDATE;
+    return triggers
+        .beginStatement(event)
+        .then(
+            _ ->
+                Batches.forEachSerially(
+                    action.getRows(),
+                    row ->
+                        triggers
+                            .applyAction(action, row, () -> getConstraints(table))
+                            .then(_ -> frame.getExecution().recordProgress(1))))
+        .then(_ -> triggers.endStatement(event));
   }
 
   private RowConstraints getConstraints(TableSchema table) {

@@ -3,6 +3,7 @@ package io.kindb.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Trigger;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
@@ -30,8 +31,13 @@ public record Update(
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    ColumnBackfill backfill = frame.getExecution().getInvocation().backfill();
     RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
+    return RowTriggers.openStatement(
+        triggers, List.of(Trigger.Event.UPDATE), () -> updateTargets(frame, triggers));
+  }
+
+  private RowSource updateTargets(Frame frame, @Nullable RowTriggers triggers) {
+    ColumnBackfill backfill = frame.getExecution().getInvocation().backfill();
     if (backfill != null) {
       return input
           .openMeasured(frame, NO_LIMIT)

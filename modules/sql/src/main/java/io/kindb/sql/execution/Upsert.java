@@ -4,6 +4,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Trigger;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -45,11 +46,20 @@ public record Upsert(
   @Override
   public RowSource open(Frame frame, long rowLimit) {
 
-    var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
     RowTriggers triggers =
         action == null
             ? RowTriggers.findForInserts(frame, constraints)
             : RowTriggers.findForWrites(frame, constraints);
+    return RowTriggers.openStatement(
+        triggers,
+        action == null
+            ? List.of(Trigger.Event.INSERT)
+            : List.of(Trigger.Event.INSERT, Trigger.Event.UPDATE),
+        () -> writeRows(frame, triggers));
+  }
+
+  private RowSource writeRows(Frame frame, @Nullable RowTriggers triggers) {
+    var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
     RowSource proposedRows = RowWindow.splitForWrites(frame, input.openMeasured(frame, NO_LIMIT));
     if (triggers != null) {
       return proposedRows.mapBatches(

@@ -71,10 +71,17 @@ final class Evaluator {
   final ValueConverter converter;
   private final Program program;
 
+  /** Has the transition tables of a trigger, which EXECUTE sees unlike its variables. */
+  private @Nullable VariableScope transitionScope;
+
   Evaluator(Program program, StatementHost host, TypeCoercer coercer) {
     this.program = program;
     this.host = host;
     converter = new ValueConverter(coercer, host.getContext());
+  }
+
+  void setTransitionScope(VariableScope scope) {
+    transitionScope = scope;
   }
 
   Promise<Result> runSource(Procedure.Source source, VariableScope scope, RowRequest request) {
@@ -99,6 +106,9 @@ final class Evaluator {
                         SqlState.NULL_VALUE_NOT_ALLOWED,
                         "query string argument of EXECUTE is null"));
     var parameters = new VariableScope(null, Procedure.Conflict.ERROR);
+    if (transitionScope != null) {
+      parameters.addTransitionTables(transitionScope);
+    }
     for (int index = 0; index < arguments.size(); index++) {
       parameters.addVariable(
           Variable.create(

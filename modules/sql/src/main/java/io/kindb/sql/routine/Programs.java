@@ -1,5 +1,7 @@
 package io.kindb.sql.routine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlState;
@@ -8,9 +10,11 @@ import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.Procedure;
+import io.kindb.sql.bind.Variables;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineRunner;
+import io.kindb.sql.execution.TransitionTables;
 import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.ExpressionBinder;
@@ -114,16 +118,45 @@ public final class Programs {
     Variable holder = addRowVariables(firing, scope).copyType("result");
     addTriggerVariables(firing, trigger, scope);
     Evaluator evaluator = createEvaluator(program, host);
+    if (trigger.hasTransitionTables()) {
+      TransitionTables tables = requireNonNull(firing.transitionTables());
+      Table table = firing.table().getTable();
+      addTransitionTable(scope, trigger.oldTableName(), table, tables.getOldRows());
+      addTransitionTable(scope, trigger.newTableName(), table, tables.getNewRows());
+      evaluator.setTransitionScope(scope);
+    }
     var result = new FunctionResult(evaluator, holder, false, List.of());
     return new Interpreter(evaluator, result)
         .runProgram(program.getBody().block(), scope)
         .map(
-            hasReturned ->
-                result
-                    .finishProgram(hasReturned)
-                    .map(
-                        fields ->
-                            applyResult(firing, (Object[]) fields, holder.findAssignedFields())));
+            hasReturned -> {
+              Optional<Object> row = result.finishProgram(hasReturned);
+              if (!trigger.isForStatement()) {
+                return row.map(
+                    fields -> applyResult(firing, (Object[]) fields, holder.findAssignedFields()));
+              }
+              if (trigger.isBefore() && row.isPresent()) {
+                throw new RaisedException(
+                    RaisedException.resolveCode("trigger_protocol_violated"),
+                    "BEFORE STATEMENT trigger cannot return a value");
+              }
+              return Optional.of(firing);
+            });
+  }
+
+  private static void addTransitionTable(
+      VariableScope scope, @Nullable String name, Table table, List<@Nullable Object[]> rows) {
+    if (name != null) {
+      List<Column> columns = table.columns().stream().filter(Column::isVisible).toList();
+      Iterable<Object[]> visibleRows =
+          () ->
+              rows.stream()
+                  .map(row -> columns.stream().map(column -> row[column.id()]).toArray())
+                  .iterator();
+      scope.addVariable(
+          Variable.create(
+              Variables.getTransitionKey(name), RoutineTypes.createRowType(table), visibleRows));
+    }
   }
 
   /** See {@link RoutineRunner#testCondition}. */
@@ -150,7 +183,8 @@ public final class Programs {
     scope.addVariable(Variable.create("tg_name", SqlType.NAME, trigger.name()));
     scope.addVariable(
         Variable.create("tg_when", SqlType.TEXT, trigger.isBefore() ? "BEFORE" : "AFTER"));
-    scope.addVariable(Variable.create("tg_level", SqlType.TEXT, "ROW"));
+    scope.addVariable(
+        Variable.create("tg_level", SqlType.TEXT, trigger.isForStatement() ? "STATEMENT" : "ROW"));
     scope.addVariable(Variable.create("tg_op", SqlType.TEXT, firing.event().name()));
     scope.addVariable(Variable.create("tg_relid", SqlType.OID, (long) table.getOid()));
     scope.addAlias(

@@ -3,6 +3,7 @@ package io.kindb.sql.routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Procedure;
+import io.kindb.sql.bind.Variables;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,13 @@ public final class VariableScope {
 
   void addAlias(String name, Variable variable) {
     variablesByName.put(name, variable);
+  }
+
+  /** Makes the transition tables of {@code trigger}, a function's outermost scope, visible here. */
+  void addTransitionTables(VariableScope trigger) {
+    trigger.variablesByName.values().stream()
+        .filter(variable -> variable.name.startsWith(Variables.TRANSITION_KEY_PREFIX))
+        .forEach(this::addVariable);
   }
 
   /** Searches only the scopes that have {@code scopeLabel}, unless that is null. */

@@ -1,14 +1,22 @@
 package io.kindb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.MemoryRefusals;
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.execution.Batches;
+import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.Invocation;
 import io.kindb.sql.execution.RoutineRunner;
 import io.kindb.sql.execution.RoutineUse;
@@ -19,6 +27,7 @@ import io.kindb.transaction.RowAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -111,21 +120,50 @@ final class SessionRoutines {
     return Promise.repeatWhile(
         () -> {
           List<RoutineRunner.Firing> firings = deferred.takePending();
-          if (firings.isEmpty()) {
-            return Promise.of(false);
-          }
-          var checkpoint = new SessionCheckpoint(state);
-          return state
-              .getBlock()
-              .executeStatement(
-                  state.createStatementSettings(cancellation),
-                  rows -> {
-                    checkpoint.beginAttempt();
-                    return fireTriggers(firings, rows, cancellation);
-                  })
-              .andFinally(this::sendNotices)
-              .map(_ -> true);
+          return firings.isEmpty()
+              ? Promise.of(false)
+              : fireAsStatement(_ -> firings, cancellation).map(_ -> true);
         });
+  }
+
+  /** Fires the BEFORE or else the AFTER triggers of a TRUNCATE, in the session's block. */
+  Promise<Unit> fireTruncateTriggers(
+      List<QualifiedName> tableNames, boolean isBefore, Cancellation cancellation) {
+    return fireAsStatement(
+        schema ->
+            tableNames.stream().map(name -> createTruncateFiring(schema, name, isBefore)).toList(),
+        cancellation);
+  }
+
+  private RoutineRunner.Firing createTruncateFiring(
+      Schema schema, QualifiedName name, boolean isBefore) {
+    NameScope scope = state.getNameScope();
+    Table table =
+        ((CatalogRelation.OfTable)
+                requireNonNull(
+                    CatalogRelation.findRelation(
+                        schema.getCatalog(scope.databaseId()), scope, name)))
+            .table();
+    return RoutineRunner.Firing.forStatement(
+        schema.getTable(table.id()),
+        Trigger.selectTriggers(table, Trigger.Event.TRUNCATE, Set.of()).stream()
+            .filter(trigger -> trigger.isBefore() == isBefore)
+            .toList(),
+        Trigger.Event.TRUNCATE);
+  }
+
+  private Promise<Unit> fireAsStatement(
+      Function<Schema, List<RoutineRunner.Firing>> firingLister, Cancellation cancellation) {
+    var checkpoint = new SessionCheckpoint(state);
+    return state
+        .getBlock()
+        .executeStatement(
+            state.createStatementSettings(cancellation),
+            rows -> {
+              checkpoint.beginAttempt();
+              return fireTriggers(firingLister.apply(rows.getSchema()), rows, cancellation);
+            })
+        .andFinally(this::sendNotices);
   }
 
   /** As in PostgreSQL, a trigger that the block has dropped meanwhile does not fire. */
@@ -149,10 +187,21 @@ final class SessionRoutines {
                     firing.triggers(),
                     trigger ->
                         triggerIds.contains(trigger.id())
-                            ? calls
-                                .fireTrigger(execution.getRootFrame(), firing, trigger)
-                                .map(_ -> Unit.VALUE)
+                            ? fireTrigger(calls, execution.getRootFrame(), firing, trigger)
                             : Promise.done()))
         .andFinally(execution::close);
+  }
+
+  /** The WHEN of a deferred row trigger was tested as its row was written. */
+  private static Promise<Unit> fireTrigger(
+      RoutineCalls calls, Frame frame, RoutineRunner.Firing firing, Trigger trigger) {
+    return (trigger.isForStatement()
+            ? calls.testCondition(frame, firing, trigger)
+            : Promise.of(true))
+        .then(
+            holds ->
+                holds
+                    ? calls.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE)
+                    : Promise.done());
   }
 }

@@ -9,9 +9,12 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DmlStatement;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
+import io.kindb.sql.ddl.TruncateTriggersException;
+import io.kindb.sql.execution.CopyFrom;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.expression.ParameterTypes;
@@ -19,6 +22,7 @@ import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Starts each statement of a session in the component that executes its kind. */
@@ -196,10 +200,43 @@ final class StatementDispatcher {
                 // A job does not know the reason for its cancellation.
                 interruption.getCancellation().throwIfCancelled();
               }
+              if (failure instanceof TruncateTriggersException triggered) {
+                return truncateWithTriggers(statement, triggered.getTableNames(), interruption);
+              }
               return failure instanceof BlockRequiredException
                   ? executeInOwnBlock(statement, interruption)
                   : Promise.failed(failure);
             });
+  }
+
+  /** The tables are locked first, so that a BEFORE trigger sees every row that is removed. */
+  private Promise<StatementResult> truncateWithTriggers(
+      DdlStatement statement, List<QualifiedName> tableNames, Interruption interruption) {
+    var command = (DdlCommand.Truncate) statement.command();
+    var truncation =
+        new DdlStatement(
+            new DdlCommand.Truncate(
+                command.tables(),
+                command.restartIdentity(),
+                command.cascade(),
+                /* skipsTriggers= */ true),
+            statement.sql());
+    if ("on".equals(state.findSetting(CopyFrom.SKIP_TRIGGERS_SETTING))) {
+      return executeDdl(truncation, interruption);
+    }
+    var lock = new DdlStatement(new DdlCommand.LockTable(tableNames), statement.sql());
+    Function<Boolean, Promise<Unit>> fireTriggers =
+        isBefore ->
+            state
+                .getRoutines()
+                .fireTruncateTriggers(tableNames, isBefore, interruption.getCancellation());
+    return runInBlock(
+        interruption,
+        () ->
+            executeDdl(lock, interruption)
+                .then(_ -> fireTriggers.apply(true))
+                .then(_ -> executeDdl(truncation, interruption))
+                .then(result -> fireTriggers.apply(false).map(_ -> result)));
   }
 
   private Promise<StatementResult> fillTable(

@@ -12,6 +12,7 @@ import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlFormatter;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats the definitions of functions and triggers. */
 final class RoutineDefinitions {
@@ -101,7 +102,7 @@ final class RoutineDefinitions {
           case INITIALLY_IMMEDIATE, INITIALLY_DEFERRED ->
               "DEFERRABLE " + trigger.timing().name().replace('_', ' ') + " ";
         };
-    return "CREATE %sTRIGGER %s %s %s ON %s %sFOR EACH ROW %s%s"
+    return "CREATE %sTRIGGER %s %s %s ON %s %s%sFOR EACH %s %s%s"
         .formatted(
             deferral.isEmpty() ? "" : "CONSTRAINT ",
             Identifiers.quoteIdentifier(trigger.name()),
@@ -115,8 +116,24 @@ final class RoutineDefinitions {
                 .collect(Collectors.joining(" OR ")),
             formatName(table.namespace(), table.name()),
             deferral,
+            formatReferencing(trigger),
+            trigger.isForStatement() ? "STATEMENT" : "ROW",
             trigger.condition() == null ? "" : "WHEN (" + trigger.condition() + ") ",
             formatAction(context, trigger));
+  }
+
+  private static String formatReferencing(Trigger trigger) {
+    return trigger.hasTransitionTables()
+        ? "REFERENCING "
+            + formatTransitionTable("OLD", trigger.oldTableName())
+            + formatTransitionTable("NEW", trigger.newTableName())
+        : "";
+  }
+
+  private static String formatTransitionTable(String version, @Nullable String name) {
+    return name == null
+        ? ""
+        : "%s TABLE AS %s ".formatted(version, Identifiers.quoteIdentifier(name));
   }
 
   private static String formatAction(EvaluationContext context, Trigger trigger) {

@@ -57,7 +57,9 @@ final class TriggerCatalogs {
                 "tginitdeferred",
                 BOOLEAN,
                 entry -> entry.trigger.timing() == Trigger.Timing.INITIALLY_DEFERRED)
-            .addColumn("tgnargs", SMALLINT, entry -> entry.trigger.arguments().size()),
+            .addColumn("tgnargs", SMALLINT, entry -> entry.trigger.arguments().size())
+            .addColumn("tgoldtable", NAME, entry -> entry.trigger.oldTableName())
+            .addColumn("tgnewtable", NAME, entry -> entry.trigger.newTableName()),
         InformationSchema.addUserObjectName(
                 InformationSchema.defineView("triggers", TriggerCatalogs::streamEvents),
                 "trigger",
@@ -67,9 +69,14 @@ final class TriggerCatalogs {
             .addContextColumn("event_object_catalog", NAME, EvaluationContext::getDatabaseName)
             .addColumn("event_object_schema", NAME, entry -> entry.table.namespace().schemaName())
             .addColumn("event_object_table", NAME, entry -> entry.table.name())
-            .addConstants(VARCHAR, "ROW", "action_orientation")
             .addColumn(
-                "action_timing", VARCHAR, entry -> entry.trigger.isBefore() ? "BEFORE" : "AFTER"));
+                "action_orientation",
+                VARCHAR,
+                entry -> entry.trigger.isForStatement() ? "STATEMENT" : "ROW")
+            .addColumn(
+                "action_timing", VARCHAR, entry -> entry.trigger.isBefore() ? "BEFORE" : "AFTER")
+            .addColumn("action_reference_old_table", NAME, entry -> entry.trigger.oldTableName())
+            .addColumn("action_reference_new_table", NAME, entry -> entry.trigger.newTableName()));
   }
 
   static void register(FunctionRegistry registry) {
@@ -88,9 +95,10 @@ final class TriggerCatalogs {
         .orElse(null);
   }
 
-  /** The bits stand for ROW, BEFORE, INSERT, DELETE and UPDATE. */
+  /** The bits stand for ROW, BEFORE, INSERT, DELETE, UPDATE and TRUNCATE. */
   private static int encodeType(Trigger trigger) {
-    return (trigger.isBefore() ? 3 : 1)
+    return (trigger.isForStatement() ? 0 : 1)
+        + (trigger.isBefore() ? 2 : 0)
         + trigger.events().stream()
             .mapToInt(
                 event ->
@@ -98,6 +106,7 @@ final class TriggerCatalogs {
                       case INSERT -> 4;
                       case DELETE -> 8;
                       case UPDATE -> 16;
+                      case TRUNCATE -> 32;
                     })
             .sum();
   }
@@ -127,6 +136,7 @@ final class TriggerCatalogs {
         .flatMap(
             entry ->
                 entry.trigger.events().stream()
+                    .filter(event -> event != Trigger.Event.TRUNCATE)
                     .map(event -> new EventEntry(entry.table, entry.trigger, event)));
   }
 }

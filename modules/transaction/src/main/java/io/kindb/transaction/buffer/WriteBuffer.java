@@ -125,9 +125,9 @@ public final class WriteBuffer {
     statementNumber = earlierNumber;
   }
 
-  /** Leaves the foreign keys of the changes in this range to a later statement. */
-  public void recordEarlyChanges(int startPosition, int endPosition) {
-    pendingPositions.set(startPosition, endPosition);
+  /** Leaves the foreign keys of {@code change} to a later statement. */
+  public void recordEarlyChange(RowChange change) {
+    pendingPositions.set(change.position());
   }
 
   /** Makes the current statement the {@link #getActionStatement} of the early {@code change}. */

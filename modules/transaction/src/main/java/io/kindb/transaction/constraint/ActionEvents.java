@@ -131,6 +131,8 @@ final class ActionEvents {
     /** The index in {@code rows} after the last written one. */
     private int nextRowIndex;
 
+    private final int initialBufferSize = buffer.getSize();
+
     RunningAction(KeyRemoval removal, List<Row> rows) {
       this.removal = removal;
       this.rows = rows;
@@ -178,7 +180,8 @@ final class ActionEvents {
 
     @Override
     public void checkUnchanged(Row row) {
-      RowChange change = buffer.findChange(row.key());
+      RowChange change =
+          buffer.getSize() == initialBufferSize ? null : buffer.findChange(row.key());
       if (change != null && !row.equals(change.row())) {
         throw ConstraintErrors.createTriggeredChange();
       }

@@ -6,6 +6,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
@@ -190,6 +191,13 @@ public final class ConstraintChecker {
     if (readOnly
         || (deletes && delta.table().reachesChangingEdge())
         || (delta.change().rekeyed() && delta.table().hasUnpublishedColumn())) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+  }
+
+  /** As {@link #checkTableState}, for a delete. */
+  public static void checkDeletable(TableSchema table) {
+    if (table.getTable().state() != ElementState.PUBLIC || table.reachesChangingEdge()) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
   }

@@ -52,9 +52,17 @@ public final class EarlyWrites {
     return WriteApplier.applyWithoutActions(scope, newWrites, areActions)
         .map(
             unit -> {
-              buffer.recordEarlyChanges(startSize, buffer.getSize());
-              writes.addAll(newWrites);
-              changes.addAll(buffer.listChanges().subList(startSize, buffer.getSize()));
+              if (!areActions) {
+                writes.addAll(newWrites);
+              }
+              for (RowChange change : buffer.listChanges().subList(startSize, buffer.getSize())) {
+                // The cascaded delete of a row that nothing can reference has no events.
+                if (!change.cascaded()
+                    || !scope.schema().getTable(change.tableId()).getChildEdges().isEmpty()) {
+                  buffer.recordEarlyChange(change);
+                  changes.add(change);
+                }
+              }
               return unit;
             });
   }
@@ -85,7 +93,7 @@ public final class EarlyWrites {
 
   /** Reverts {@link #recordActionStatement}. */
   public void recordPendingActions(WriteBuffer buffer) {
-    changes.forEach(change -> buffer.recordEarlyChanges(change.position(), change.position() + 1));
+    changes.forEach(buffer::recordEarlyChange);
   }
 
   /**

@@ -160,10 +160,16 @@ final class WriteAttempt {
         .prepareWrites(scope.schema(), completed.concatenateWrites(writes), settings.cancellation())
         .then(_ -> bufferWrites(writes))
         .then(
-            _ ->
-                ConstraintChecker.create(
-                    scope, createCheckRequest(assumedAbsent, isOptimistic), completed))
-        .then(check -> runChecks(check, isOptimistic))
+            _ -> {
+              // An action has locked its rows, and their deletes take no key.
+              if (areActions && writes.stream().allMatch(RowWrite.Delete.class::isInstance)) {
+                writes.forEach(write -> ConstraintChecker.checkDeletable(write.table()));
+                return Promise.done();
+              }
+              return ConstraintChecker.create(
+                      scope, createCheckRequest(assumedAbsent, isOptimistic), completed)
+                  .then(check -> runChecks(check, isOptimistic));
+            })
         .recover(this::confirmViolation);
   }
 
