@@ -238,7 +238,7 @@ A row took about 500 bytes of disk, with three replicas and the indexes. By extr
 
 The histories in this table are from release 0.2.0. Each server and client had its own virtual machine. The faults were power loss of one server and of all, kills, pauses,
 two-way and one-way partitions, packet loss, an emptied disk and clock steps, during moves. `kindb bench mix` ran beside the histories, so that the larger cluster used
-[confirming followers and relays](../../docs/internals/replication.md#the-overlay). It found no wrong answer in 1.9 million requests, and `kindb check` was clean.
+[confirming followers and relays](overlay.md). It found no wrong answer in 1.9 million requests, and `kindb check` was clean.
 
 The six cascades belong to families of thousands of scattered rows. A read of such a family needs every partition and starts again after a schema change, and
 none succeeded for up to 96 s, or 192 s in an earlier run. The first that did found no orphan.

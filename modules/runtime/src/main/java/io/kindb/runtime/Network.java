@@ -1,7 +1,6 @@
 package io.kindb.runtime;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -34,9 +33,6 @@ public interface Network {
 
   /** Forgets the addresses of the peers that {@code isRemoved} accepts. */
   void removePeers(IntPredicate isRemoved);
-
-  /** Sets the node ids of each partition's replicas. The arrays must not be modified afterwards. */
-  void setReplicaSets(List<int[]> replicaSets);
 
   /**
    * Sets the peers that are slow at present, and so should get no work that another node can do.

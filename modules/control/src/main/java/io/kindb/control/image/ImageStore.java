@@ -224,7 +224,6 @@ public final class ImageStore {
               ? previous.nodeIdsByGroup()[groupId]
               : toNodeIdArray(assignment);
         });
-    network.setReplicaSets(Arrays.asList(nodeIdsByGroup).subList(1, nodeIdsByGroup.length));
     Set<Integer> fullDiskNodeIds =
         topology.members().values().stream()
             .filter(member -> member.diskState() == DiskState.FULL)

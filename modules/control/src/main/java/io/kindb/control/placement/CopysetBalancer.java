@@ -176,8 +176,7 @@ final class CopysetBalancer {
 
   /**
    * Returns whether the last of {@code tieCount} equal candidates replaces the chosen one. Always
-   * taking the first would divide a large cluster into blocks, between which few calls have a
-   * relay.
+   * taking the first would divide a large cluster into blocks of nodes that share no peer.
    */
   private boolean winsTie(int tieCount) {
     return tieCount == 1

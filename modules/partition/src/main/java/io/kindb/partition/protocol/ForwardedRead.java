@@ -1,7 +1,6 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.Keys;
-import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Topic;
 import io.kindb.runtime.codec.RecordCodec;
@@ -19,19 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 @Since(5)
 public record ForwardedRead(
-    int gatewayNodeId, Recipient recipient, ReadBatch.RowRead read, @Since(7) int replicaCount)
-    implements Relayable {
+    int gatewayNodeId, Recipient recipient, ReadBatch.RowRead read, @Since(7) int replicaCount) {
   /** Its shard is the id of the row's partition. */
   public static final Topic<ForwardedRead> TOPIC =
       new Topic<>(30, RecordCodec.create(ForwardedRead.class));
 
   /** The gateway batches the reads of a longer page. */
   public static final int MAX_ROW_COUNT = 64;
-
-  @Override
-  public boolean isRelayable() {
-    return true;
-  }
 
   /** Returns the keys whose reads are forwarded for {@code page}, in the order of their entries. */
   public static List<byte[]> listRowKeys(PartitionResponse.Page page, int rowTableId) {
@@ -70,18 +63,12 @@ public record ForwardedRead(
       ForwardedRead request,
       int nodeId,
       ReadBatch.Answers answers,
-      @Since(7) @Nullable FollowerReport followerReport)
-      implements Relayable {
+      @Since(7) @Nullable FollowerReport followerReport) {
     /** From a leader of release 0.5.0, to the follower that has to verify the answers' claim. */
     public static final Topic<Answer> FOLLOWER_TOPIC =
         new Topic<>(31, RecordCodec.create(Answer.class));
 
     public static final Topic<Answer> GATEWAY_TOPIC = new Topic<>(32, FOLLOWER_TOPIC.codec());
-
-    @Override
-    public boolean isRelayable() {
-      return true;
-    }
   }
 
   /** Tells the index's event loop that the reads which it forwarded to these partitions failed. */

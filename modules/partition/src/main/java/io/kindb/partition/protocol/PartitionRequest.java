@@ -5,7 +5,6 @@ import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Sequence;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Deferrable;
-import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
@@ -31,7 +30,7 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
 
   /** A request with its destination. */
   record Envelope(int partitionId, PartitionRequest<?> request, WorkClass workClass)
-      implements Deferrable, Relayable {
+      implements Deferrable {
     public Envelope(int partitionId, PartitionRequest<?> request) {
       this(partitionId, request, WorkClass.FOREGROUND);
     }
@@ -43,12 +42,6 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
               && request instanceof ApplySteps steps
               && steps.longPoll()
               && !steps.paced());
-    }
-
-    /** The windows of cascades and backfills measure the delay of the direct link. */
-    @Override
-    public boolean isRelayable() {
-      return workClass == WorkClass.FOREGROUND || workClass == WorkClass.CLEANUP;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.codec.RecordCodec;
@@ -21,19 +20,13 @@ public record ReadBatch(
     List<RowRead> rowReads,
     boolean allowsFollowerConfirmation,
     @Since(5) @Nullable QueriedFollower queriedFollower,
-    @Since(7) boolean isConfirmedBySender)
-    implements Relayable {
+    @Since(7) boolean isConfirmedBySender) {
   /** The service that carries batches. Its shard is the id of one of the partitions. */
   public static final Service<ReadBatch, Answers> SERVICE =
       new Service<>(21, RecordCodec.create(ReadBatch.class), RecordCodec.create(Answers.class));
 
   public ReadBatch(List<Item> items, List<RowRead> rowReads, boolean isConfirmedBySender) {
     this(items, rowReads, false, null, isConfirmedBySender);
-  }
-
-  @Override
-  public boolean isRelayable() {
-    return true;
   }
 
   /** Part of the format of release 0.5.0. */

@@ -1,7 +1,6 @@
 package io.kindb.runtime.core;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
-import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
@@ -11,9 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +31,6 @@ public final class AddressBook implements Network {
 
   private volatile Identity identity = new Identity(0, NO_NODE);
   private volatile IntSet avoidedNodeIds = new IntOpenHashSet();
-
-  /** Built on first use, since most changes of the placement are superseded before any. */
-  private volatile Supplier<PeerGraph> peerGraph = createLazyGraph(List.of());
 
   public AddressBook(NodeAddress localAddress) {
     this.localAddress = localAddress;
@@ -93,11 +87,6 @@ public final class AddressBook implements Network {
   }
 
   @Override
-  public void setReplicaSets(List<int[]> replicaSets) {
-    peerGraph = createLazyGraph(replicaSets);
-  }
-
-  @Override
   public void setAvoidedNodeIds(IntSet nodeIds) {
     avoidedNodeIds = nodeIds;
   }
@@ -114,17 +103,6 @@ public final class AddressBook implements Network {
 
   void recordBulkInput(int nodeId) {
     bulkSenderIds.add(nodeId);
-  }
-
-  PeerGraph getPeerGraph() {
-    return peerGraph.get();
-  }
-
-  private static Supplier<PeerGraph> createLazyGraph(List<int[]> replicaSets) {
-    var graph = new AtomicReference<@Nullable PeerGraph>();
-    return () ->
-        requireNonNull(
-            graph.updateAndGet(built -> built != null ? built : new PeerGraph(replicaSets)));
   }
 
   /**

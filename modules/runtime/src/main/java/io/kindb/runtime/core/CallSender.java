@@ -4,50 +4,25 @@ import static io.kindb.runtime.Network.NO_NODE;
 
 import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Sends one loop's calls to other nodes: through the relay of {@link CallRoutes} while the direct
- * link is down, through that of the {@link Overlay} if it has one, and otherwise directly.
- *
- * <p>The failure of an overlay's relay costs a call only time: if the response is late, the request
- * is sent once more, without the overlay.
+ * Sends one loop's calls to other nodes: directly, or through the relay of {@link CallRoutes} while
+ * the direct link is down.
  */
 final class CallSender {
-  private static final long MIN_RESEND_DELAY_MILLIS = 100;
-
-  /** The handler of a deferrable request may wait for other work. */
-  private static final long MIN_DEFERRABLE_RESEND_DELAY_MILLIS = 1_000;
-
-  private static final int RESEND_DELAY_PER_QUEUE_DELAY = 32;
-  private static final long RESEND_CHECK_MILLIS = 25;
-
-  private record OverlayCall(OutgoingEnvelope<?> request, int nodeId, long resendMillis) {}
-
   private final LoopMessenger messenger;
   private final AbstractEventLoop loop;
   private final PendingCalls pendingCalls;
-  private final Overlay overlay;
   private final Relays relays;
   private final CallRoutes routes;
-  private final PriorityQueue<OverlayCall> overlayCalls =
-      new PriorityQueue<>(Comparator.comparingLong(OverlayCall::resendMillis));
 
   CallSender(LoopMessenger messenger, PendingCalls pendingCalls) {
     this.messenger = messenger;
     this.pendingCalls = pendingCalls;
     loop = messenger.getLoop();
-    overlay = new Overlay(messenger);
     routes = new CallRoutes(messenger, this);
-    relays = new Relays(messenger, overlay, routes);
-  }
-
-  Overlay getOverlay() {
-    return overlay;
+    relays = new Relays(messenger);
   }
 
   Relays getRelays() {
@@ -64,16 +39,8 @@ final class CallSender {
     if (relayNodeId != NO_NODE) {
       return callThroughRelay(service, nodeId, relayNodeId, shard, request, timeoutMillis);
     }
-    // Also a call through the overlay fails as soon as the direct connection closes.
-    Connection connection = messenger.getConnection(nodeId);
-    var response = new Promise<R>();
-    long callId = pendingCalls.addCall(service, response, connection, timeoutMillis);
-    OutgoingEnvelope<Q> envelope = createRequest(service, shard, callId, request);
-    if (!(Relayable.isRelayable(request) && trySendOnOverlay(envelope, connection))) {
-      routes.recordRequest(nodeId);
-      sendDirectly(envelope, connection);
-    }
-    return response;
+    routes.recordRequest(nodeId);
+    return callDirectly(service, messenger.getConnection(nodeId), shard, request, timeoutMillis);
   }
 
   <Q, R> Promise<R> callDirectly(
@@ -104,37 +71,6 @@ final class CallSender {
           () ->
               pendingCalls.failCall(
                   request.replyTag(), CallFailure.inTransport("the send buffer is full")));
-    }
-  }
-
-  /** The first call is direct, so that both nodes have a connection whose end they notice. */
-  private boolean trySendOnOverlay(OutgoingEnvelope<?> request, Connection connection) {
-    int nodeId = connection.getPeerNodeId();
-    if (!connection.getMeter().hasReceived() || !relays.trySendOnOverlay(request, nodeId)) {
-      return false;
-    }
-    if (overlayCalls.isEmpty()) {
-      loop.schedule(RESEND_CHECK_MILLIS, this::resendLateCalls);
-    }
-    long delayMillis =
-        (request.isDeferrable() ? MIN_DEFERRABLE_RESEND_DELAY_MILLIS : MIN_RESEND_DELAY_MILLIS)
-            + TimeUnit.NANOSECONDS.toMillis(
-                RESEND_DELAY_PER_QUEUE_DELAY * messenger.getQueueDelayNanos());
-    overlayCalls.add(new OverlayCall(request, nodeId, loop.getMonotonicMillis() + delayMillis));
-    return true;
-  }
-
-  private void resendLateCalls() {
-    long nowMillis = loop.getMonotonicMillis();
-    while (!overlayCalls.isEmpty() && overlayCalls.element().resendMillis <= nowMillis) {
-      OverlayCall call = overlayCalls.remove();
-      if (pendingCalls.isPending(call.request.replyTag())) {
-        routes.recordRequest(call.nodeId);
-        messenger.writeEnvelope(messenger.getConnection(call.nodeId), call.request);
-      }
-    }
-    if (!overlayCalls.isEmpty()) {
-      loop.schedule(RESEND_CHECK_MILLIS, this::resendLateCalls);
     }
   }
 

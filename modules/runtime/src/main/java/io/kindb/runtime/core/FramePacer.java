@@ -9,9 +9,6 @@ final class FramePacer {
   private final AbstractEventLoop loop;
   private final NodeContext context;
   private final ArrayDeque<FrameSchedule> polledSchedules = new ArrayDeque<>();
-  private long lastActivityNanos;
-  private long longestGapNanos;
-  private long windowStartNanos;
 
   FramePacer(AbstractEventLoop loop, NodeContext context) {
     this.loop = loop;
@@ -21,7 +18,7 @@ final class FramePacer {
   /** Sends the frame of {@code schedule} now, or when it becomes due. */
   void flushOrPoll(FrameSchedule schedule) {
     long nowNanos = loop.getMonotonicNanos();
-    recordActivity(nowNanos);
+    context.getCongestionMonitor().finishWindowIfDue(nowNanos, context.isPacingForced());
     if (!schedule.flushIfDue(nowNanos) && schedule.tryStartPolling()) {
       if (polledSchedules.isEmpty()) {
         schedulePoll();
@@ -30,20 +27,9 @@ final class FramePacer {
     }
   }
 
-  private void recordActivity(long nowNanos) {
-    CongestionMonitor monitor = context.getCongestionMonitor();
-    if (windowStartNanos != monitor.getWindowStartNanos()) {
-      windowStartNanos = monitor.getWindowStartNanos();
-      longestGapNanos = 0;
-    }
-    longestGapNanos = Math.max(longestGapNanos, nowNanos - lastActivityNanos);
-    lastActivityNanos = nowNanos;
-    monitor.finishWindowIfDue(nowNanos, longestGapNanos, context.isPacingForced());
-  }
-
   private void pollSchedules() {
     long nowNanos = loop.getMonotonicNanos();
-    recordActivity(nowNanos);
+    context.getCongestionMonitor().finishWindowIfDue(nowNanos, context.isPacingForced());
     for (int count = polledSchedules.size(); count > 0; count--) {
       FrameSchedule schedule = polledSchedules.remove();
       schedule.flushIfDue(nowNanos);

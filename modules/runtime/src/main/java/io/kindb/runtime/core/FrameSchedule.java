@@ -103,20 +103,15 @@ final class FrameSchedule {
   }
 
   /** Updates the message rate, and returns the frames since the previous call. */
-  synchronized CongestionEstimator.LinkSample finishWindow(long nowNanos) {
+  synchronized CongestionMonitor.LinkSample finishWindow(long nowNanos) {
     var sample =
-        new CongestionEstimator.LinkSample(
-            peerNodeId, windowFrameCount, meter.getQueueDelayNanos());
+        new CongestionMonitor.LinkSample(peerNodeId, windowFrameCount, meter.getQueueDelayNanos());
     urgentMessagesPerNano =
         (double) windowUrgentMessageCount / Math.max(1, Math.abs(nowNanos - windowStartNanos));
     windowStartNanos = nowNanos;
     windowUrgentMessageCount = 0;
     windowFrameCount = 0;
     return sample;
-  }
-
-  synchronized double getUrgentMessagesPerNano() {
-    return urgentMessagesPerNano;
   }
 
   boolean isPolled() {

@@ -28,7 +28,6 @@ final class RoundTripMeter {
   private static final int SMOOTHING_DIVISOR = 8;
 
   private volatile boolean hasReceived;
-  private volatile boolean hasEcho;
   private int peerSendMicros;
   private volatile long receiveNanos;
   private volatile long baseRoundTripNanos = Long.MAX_VALUE / 2;
@@ -43,10 +42,6 @@ final class RoundTripMeter {
     return queueDelayNanos;
   }
 
-  long getBaseRoundTripNanos() {
-    return baseRoundTripNanos;
-  }
-
   OptionalInt findBaseRoundTripMillis() {
     return baseRoundTripNanos > MAX_ECHO_AGE_NANOS
         ? OptionalInt.empty()
@@ -56,15 +51,6 @@ final class RoundTripMeter {
   /** Returns the recent mean, or a second if none has been measured. */
   long getRoundTripNanos() {
     return Math.min(baseRoundTripNanos, MAX_ECHO_AGE_NANOS) + queueDelayNanos;
-  }
-
-  /** Returns whether a frame since {@code timeNanos} has shown that the peer receives frames. */
-  boolean hasEchoSince(long timeNanos) {
-    return hasEcho && hasReceivedSince(timeNanos);
-  }
-
-  boolean hasReceived() {
-    return hasReceived;
   }
 
   boolean hasReceivedSince(long timeNanos) {
@@ -89,8 +75,7 @@ final class RoundTripMeter {
     peerSendMicros = reader.readInt();
     int echoMicros = reader.readInt();
     long roundTripNanos = 1_000L * (toMicros(nowNanos) - echoMicros);
-    hasEcho = echoMicros != NO_ECHO;
-    if (hasEcho && roundTripNanos >= 0) {
+    if (echoMicros != NO_ECHO && roundTripNanos >= 0) {
       baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
       long sampleNanos = Math.min(roundTripNanos - baseRoundTripNanos, MAX_SAMPLE_NANOS);
       queueDelayNanos += (sampleNanos - queueDelayNanos) / SMOOTHING_DIVISOR;

@@ -7,6 +7,7 @@ import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.codec.RecordCodec;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 calls its peers in turn, 200 times a second and then 4,000 times. */
@@ -60,15 +61,22 @@ class FramePacingTest {
     assertThat(getCaller().getQueueDelayNanos()).isZero();
   }
 
+  /** The rule cannot tell such jitter from congestion. */
   @Test
-  void pacingEndsIfFewerFramesDoNotLowerTheDelay() {
-    startTraffic(10, JITTERY);
-    simulation.getNetwork().setConditions(new NetworkConditions(500, 5_000, 0, 0, 0, 0));
+  void jitterAboveTheToleranceDelaysEachFrameByLessThanItself() {
+    startTraffic(10, new NetworkConditions(500, 5_000, 0, 0, 0, 0));
+    var latenciesMillis = new ArrayList<Long>();
+
     for (int count = 0; count < 20; count++) {
+      long startMillis = simulation.getNowMillis();
+      call(2, false).onValue(_ -> latenciesMillis.add(simulation.getNowMillis() - startMillis));
       measureFramesPerCall(10);
     }
 
-    assertThat(measureFramesPerCall(10)).isGreaterThan(1.8);
+    // Without pacing the mean round trip is 5.5 ms, of which 4.5 ms are jitter.
+    assertThat(getCaller().getQueueDelayNanos()).isPositive();
+    assertThat(latenciesMillis.stream().mapToLong(Long::longValue).average().orElseThrow())
+        .isLessThan(5.5 + 2 * 4.5);
   }
 
   @Test

@@ -3,31 +3,20 @@ package io.kindb.simulator.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.codec.RecordCodec;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Node 1 calls node 2. Nodes 3 and 4 are replication peers of both. A hop takes 5 ms. */
+/** Node 1 calls node 2, and node 3 can relay. A hop takes 5 ms. */
 class RelayTest {
-  public record Request(boolean isRelayable, int responseBytes, byte[] padding)
-      implements Relayable {}
-
-  public record Response(byte[] padding) {}
-
-  private static final Service<Request, Response> SERVICE =
-      new Service<>(1, RecordCodec.create(Request.class), RecordCodec.create(Response.class));
-  private static final int NODE_COUNT = 4;
+  private static final Service<Boolean, Boolean> SERVICE =
+      new Service<>(1, RecordCodec.create(Boolean.class), RecordCodec.create(Boolean.class));
+  private static final int NODE_COUNT = 3;
   private static final int HOP_MILLIS = 5;
-  private static final Request DIRECT = new Request(false, 0, new byte[0]);
-  private static final Request RELAYABLE = new Request(true, 0, new byte[0]);
 
   private final Simulation simulation = new Simulation(1);
   private final List<Integer> callerNodeIds = new ArrayList<>();
@@ -46,142 +35,70 @@ class RelayTest {
   }
 
   @Test
-  void callIsDirectWhileFramesAreCheap() {
-    warmLinks();
-    assertThat(countHops(RELAYABLE)).isEqualTo(2);
+  void callIsDirectEvenWhileFramesAreCostly() {
+    simulation.setPacingForced(true);
+    simulation.runFor(200);
+
+    assertThat(List.of(countHops(), countHops())).containsOnly(2L);
   }
 
   @Test
-  void onlyRelayableCallPassesThroughACommonPeer() {
-    startPacing();
-    assertThat(countHops(RELAYABLE)).isEqualTo(4);
+  void callTakesARelayOnlyWhileTheDirectLinkIsDown() {
+    cutDirectLink();
+    assertThat(countHops()).isEqualTo(4);
     assertThat(callerNodeIds.getLast()).isEqualTo(1);
-    assertThat(countHops(DIRECT)).isEqualTo(2);
-  }
 
-  @Test
-  void callPassesTwoRelaysIfTheNodesShareNoPeer() {
-    List<int[]> chain = List.of(new int[] {1, 3}, new int[] {3, 4}, new int[] {4, 2});
-    simulation.getNodes().forEach(node -> node.getProcess().getNetwork().setReplicaSets(chain));
-    startPacing();
-    for (int nodeId : List.of(1, 2, 3, 4)) {
-      warmLinks(nodeId, 1, 2, 3, 4);
-    }
-    assertThat(countHops(RELAYABLE)).isEqualTo(6);
-  }
-
-  @Test
-  void avoidedNodeRelaysNothing() {
-    startPacing();
-    for (int nodeId : List.of(1, 2)) {
-      getNode(nodeId).getProcess().getNetwork().setAvoidedNodeIds(IntSet.of(3, 4));
-    }
-
-    assertThat(countHops(RELAYABLE)).isEqualTo(2);
-  }
-
-  @Test
-  void largeRequestOrResponseIsDirect() {
-    startPacing();
-    assertThat(countHops(new Request(true, 0, new byte[10_000]))).isEqualTo(2);
-    assertThat(countHops(new Request(true, 10_000, new byte[0]))).isEqualTo(3);
-  }
-
-  @Test
-  void callThroughAPausedRelayIsSentAgainAndLaterCallsAvoidIt() {
-    startPacing();
-    getNode(3).pause();
-    getNode(4).pause();
-    assertThat(countHops(RELAYABLE) * HOP_MILLIS).isBetween(100L, 200L);
-    assertThat(countHops(RELAYABLE)).isEqualTo(2);
-  }
-
-  @Test
-  void relayWithoutALinkToTheCalleeReturnsTheRequest() {
-    startPacing();
-    for (int relayNodeId : List.of(3, 4)) {
-      simulation.getNetwork().block(getNode(relayNodeId), getNode(2));
-      simulation.getNetwork().block(getNode(2), getNode(relayNodeId));
-    }
-    simulation.runFor(100);
-    warmLinks(1, 2, 3, 4);
-    assertThat(countHops(RELAYABLE)).isEqualTo(4);
-    assertThat(callerNodeIds.getLast()).isEqualTo(1);
-  }
-
-  @Test
-  void relayWithAnIdleLinkToTheCalleeForwardsTheRequest() {
-    startPacing();
-    simulation.runFor(100);
-    warmLinks(1, 2, 3, 4);
-    callerNodeIds.clear();
-    call(2, RELAYABLE).onValue(_ -> {});
-    simulation.runFor(2 * HOP_MILLIS + 2);
-    assertThat(callerNodeIds).containsExactly(1);
+    simulation.getNetwork().heal();
+    simulation.runFor(3_000);
+    assertThat(countHops()).isEqualTo(2);
   }
 
   @Test
   void responseForAnEarlierProcessEndsNoCall() {
-    startPacing();
+    cutDirectLink();
     getNode(2).pause();
-    call(2, RELAYABLE).onComplete((_, _) -> {});
+    callNode(2).onComplete((_, _) -> {});
     simulation.runFor(4 * HOP_MILLIS);
+
     getNode(1).kill();
     startProcess(1);
-    getNode(4).pause();
-    Promise<Response> unansweredCall = call(4, DIRECT);
+    simulation.runFor(100);
+    Promise<Boolean> unansweredCall = callNode(2);
     getNode(2).resume();
+
     assertThatThrownBy(() -> simulation.await(unansweredCall)).hasMessageContaining("timeout");
+    assertThat(callerNodeIds).containsExactly(1);
+  }
+
+  private void cutDirectLink() {
+    simulation.getNetwork().block(getNode(1), getNode(2));
+    simulation.getNetwork().block(getNode(2), getNode(1));
+    callNode(2).onComplete((_, _) -> {});
+    simulation.runFor(1_500);
   }
 
   private void startProcess(int nodeId) {
     SimulatedProcess process = getNode(nodeId).start();
     process.getNetwork().setIdentity(42, nodeId);
-    process.getNetwork().setReplicaSets(List.of(new int[] {1, 3, 4}, new int[] {2, 3, 4}));
     for (int peerNodeId = 1; peerNodeId <= NODE_COUNT; peerNodeId++) {
       process.getNetwork().setPeerAddress(peerNodeId, getNode(peerNodeId).getAddress());
     }
     process.getMessenger(0).serve(SERVICE, this::handleRequest);
   }
 
-  private Promise<Response> handleRequest(int sourceNodeId, Request request) {
+  private Promise<Boolean> handleRequest(int sourceNodeId, Boolean request) {
     callerNodeIds.add(sourceNodeId);
-    return Promise.of(new Response(new byte[request.responseBytes]));
+    return Promise.of(request);
   }
 
-  private void startPacing() {
-    simulation.setPacingForced(true);
-    simulation.runFor(200);
-    warmLinks();
-  }
-
-  private void warmLinks() {
-    warmLinks(2, 3, 4);
-    warmLinks(2, 3, 4);
-    warmLinks(1, 2, 3, 4);
-  }
-
-  private void warmLinks(int callerNodeId, int... calleeNodeIds) {
-    Messenger caller = getMessenger(callerNodeId, 1);
-    simulation.await(
-        Promise.all(
-            IntStream.of(calleeNodeIds)
-                .mapToObj(nodeId -> caller.call(SERVICE, nodeId, 0, DIRECT, 1_000))
-                .toList()));
-  }
-
-  private long countHops(Request request) {
+  private long countHops() {
     long startMillis = simulation.getNowMillis();
-    simulation.await(call(2, request));
+    simulation.await(callNode(2));
     return (simulation.getNowMillis() - startMillis) / HOP_MILLIS;
   }
 
-  private Promise<Response> call(int nodeId, Request request) {
-    return getMessenger(1, 1).call(SERVICE, nodeId, 0, request, 1_000);
-  }
-
-  private Messenger getMessenger(int nodeId, int loopIndex) {
-    return getNode(nodeId).getProcess().getMessenger(loopIndex);
+  private Promise<Boolean> callNode(int nodeId) {
+    return getNode(1).getProcess().getMessenger(1).call(SERVICE, nodeId, 0, true, 1_000);
   }
 
   private SimulatedNode getNode(int nodeId) {

@@ -61,7 +61,7 @@ class PacketCountTest {
   @ParameterizedTest
   @CsvSource({
     "READ_BY_KEY, 1, 1",
-    "LIST_CHILDREN, 2, 1",
+    "LIST_CHILDREN, 1.5, 1",
     "INSERT, 2, 3",
     "UPDATE, 2, 1",
     "REASSIGN_TASK, 3, 3",
@@ -115,7 +115,7 @@ class PacketCountTest {
     // After the backlog from before pacing, the frames must stay within the nodes' capacity.
     traffic.run(REQUESTS_PER_MILLI, 400);
     MixTraffic.Report steadyReport = traffic.run(REQUESTS_PER_MILLI, 200);
-    assertThat(steadyReport.framesPerRequest()).isLessThan(6.6);
+    assertThat(steadyReport.framesPerRequest()).isLessThan(7);
     assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 50)).isLessThan(11);
     assertThat(steadyReport.computePercentile(TrackerRequest.LIST_CHILDREN, 50)).isLessThan(19);
     // One burst decides the p99 of a window, so the five windows together have the lower bound.
