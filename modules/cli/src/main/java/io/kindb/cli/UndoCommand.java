@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     name = "undo",
     description =
         "Show what undoing a delete would restore and skip. With --apply, do it,"
-            + " and exit with 0 only if nothing was skipped.")
+            + " and exit with 0 only if no row, reference or trigger was skipped.")
 final class UndoCommand extends SqlClientCommand {
   @Option(
       names = "--delete",
@@ -34,20 +34,28 @@ final class UndoCommand extends SqlClientCommand {
   protected void execute() {
     long restoredCount = 0;
     long skippedCount = 0;
+    long triggerCount = 0;
     for (JsonNode line : fetchReport()) {
       long count = line.get("count").asLong();
       String outcome = line.get("outcome").asText();
       restoredCount += outcome.equals("restored") ? count : 0;
-      skippedCount += outcome.equals("skipped") ? count : 0;
+      boolean isTrigger = line.get("kind").asText().equals("trigger");
+      skippedCount += outcome.equals("skipped") && !isTrigger ? count : 0;
+      triggerCount += isTrigger ? count : 0;
       printReportLine(line, outcome, count);
     }
+    String triggerNote =
+        triggerCount == 0
+            ? ""
+            : ". The undo is incomplete until you correct what the listed triggers maintain";
     if (!applies) {
       printLine(
-          "Nothing was changed. --apply would restore %d rows and references, and skip %d.",
-          restoredCount, skippedCount);
-    } else if (skippedCount > 0) {
+          "Nothing was changed. --apply would restore %d rows and references, and skip %d%s.",
+          restoredCount, skippedCount, triggerNote);
+    } else if (skippedCount > 0 || triggerCount > 0) {
       throw new CommandException(
-          "restored %d rows and references, and skipped %d", restoredCount, skippedCount);
+          "restored %d rows and references, and skipped %d%s",
+          restoredCount, skippedCount, triggerNote);
     } else {
       printLine("Restored %d rows and references, and skipped none.", restoredCount);
     }

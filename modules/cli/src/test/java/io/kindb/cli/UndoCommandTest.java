@@ -102,6 +102,26 @@ class UndoCommandTest {
   }
 
   @Test
+  void triggerOfARestoredTableFailsTheCommand() throws Exception {
+    cluster.execute(
+        """
+        CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1);
+        CREATE TABLE totals (note_count int); INSERT INTO totals VALUES (1);
+        CREATE FUNCTION count_notes() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN UPDATE totals SET note_count = note_count - 1; RETURN NULL; END';
+        CREATE TRIGGER counted AFTER DELETE ON notes FOR EACH ROW EXECUTE FUNCTION count_notes();
+        CREATE TRIGGER unrelated AFTER UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION count_notes()""");
+    cluster.execute("DELETE FROM notes");
+
+    TestCluster.Result result = runUndo(0, findDeleteId("table_name = 'notes'"), "--apply");
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.output())
+        .contains("Restored 1 row of notes", "Skipped 1 trigger of notes: ", "\n  counted\n")
+        .contains("The undo is incomplete")
+        .doesNotContain("unrelated");
+  }
+
+  @Test
   void zeroRetentionRemovesTheDeletes() throws Exception {
     cluster.execute("INSERT INTO users VALUES (9)");
     cluster.execute("DELETE FROM users WHERE id = 9");

@@ -213,7 +213,7 @@ class UndoTest extends UndoTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void undoFiresNoTrigger(boolean cascadesInTransaction) {
+  void undoFiresNoTriggerAndNamesThem(boolean cascadesInTransaction) {
     client.query(
         """
         ALTER TABLE tasks ADD updated_at timestamptz;
@@ -228,7 +228,13 @@ class UndoTest extends UndoTestBase {
         "SELECT (SELECT count(*) FROM events), max(updated_at) FROM tasks WHERE project_id = 3";
     List<List<Object>> afterDelete = client.query(query);
 
-    assertThat(undoDelete(findNewestId(), true)).allMatch(line -> line.startsWith("restored"));
+    String id = findNewestId();
+    for (boolean applies : List.of(false, true, true)) {
+      assertThat(undoDelete(id, applies))
+          .filteredOn(line -> line.startsWith("skipped"))
+          .containsExactly(
+              "skipped 2 trigger tasks: an undo neither fires triggers nor reverts their writes log_event touch");
+    }
     assertThat(countRows("tasks WHERE assignee_id = 1 + id % 2")).isEqualTo(30);
     assertThat(client.query(query)).isEqualTo(afterDelete);
     assertThat(afterDelete.getFirst()).doesNotContainNull();
