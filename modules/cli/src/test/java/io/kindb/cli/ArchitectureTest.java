@@ -165,7 +165,8 @@ class ArchitectureTest {
             "java.nio.channels..",
             "java.nio.file..",
             "io.kindb.runtime.netty..",
-            "io.kindb.storage.rocksdb..")
+            "io.kindb.storage.rocksdb..",
+            "io.kindb.storage.table..")
         .check(CLASSES);
   }
 

@@ -15,6 +15,7 @@ import io.kindb.runtime.netty.PeerSecurity;
 import io.kindb.runtime.netty.RuntimeOptions;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.rocksdb.RocksStorage;
+import io.kindb.storage.rocksdb.StorageMemory;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -41,7 +42,11 @@ final class BenchmarkNode implements AutoCloseable {
   BenchmarkNode(int nodeId, int loopCount, int basePort, Path directory) {
     this.nodeId = nodeId;
     disk = FileSystemDisk.open(directory.resolve("node" + nodeId));
-    storage = RocksStorage.open(directory.resolve("node" + nodeId + "/storage"), 256 << 20, 1);
+    storage =
+        RocksStorage.open(
+            directory.resolve("node" + nodeId + "/storage"),
+            new StorageMemory(256 << 20, 8 << 20),
+            1);
     var options =
         new RuntimeOptions(
             getAddress(basePort, nodeId),

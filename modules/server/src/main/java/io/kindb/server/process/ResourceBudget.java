@@ -1,12 +1,13 @@
 package io.kindb.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.kindb.storage.rocksdb.StorageMemory;
 import java.lang.management.ManagementFactory;
 
 /**
  * Divides a node's memory and processors among its components.
  *
- * @param memoryBytes the limit on the whole process, of which the launcher gives 40% to the heap
+ * @param memoryBytes the limit on the whole process, of which the launcher gives 45% to the heap
  */
 public record ResourceBudget(long memoryBytes, int loopCount) {
   public static final long MIN_MEMORY_BYTES = 512L << 20;
@@ -29,19 +30,18 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
     return Math.clamp(processorCount * 3L / 4, 1, MAX_DEFAULT_LOOP_COUNT);
   }
 
-  /** Returns the size of RocksDB's memtables and cache. The rest is left to the page cache. */
-  long getStorageBytes() {
-    return (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3;
+  StorageMemory getStorageMemory() {
+    return new StorageMemory(getNativeStorageBytes(), getStorageHeapBytes());
   }
 
-  /** The page cache can use the memory of RocksDB's cache too, as long as that is empty. */
+  /** The page cache can use the memory of the tier too, as long as that is empty. */
   long getPrefetchBytes() {
-    return memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES - getStorageBytes() / 2;
+    return memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES - getNativeStorageBytes() / 2;
   }
 
   /** Returns the capacity of the node's {@link io.kindb.runtime.MemoryBudget}. */
   long getBufferHeapBytes() {
-    return getHeapBytes() - RESERVED_HEAP_BYTES;
+    return getHeapBytes() - getStorageHeapBytes() - RESERVED_HEAP_BYTES;
   }
 
   /** A checkpoint flushes the memtable, so a node with a large one needs fewer checkpoints. */
@@ -60,6 +60,15 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
   }
 
   private long getHeapBytes() {
-    return memoryBytes * 2 / 5;
+    return memoryBytes * 2 / 5 + getStorageHeapBytes();
+  }
+
+  private long getStorageHeapBytes() {
+    return memoryBytes / 20;
+  }
+
+  /** The remaining third is left to the page cache. */
+  private long getNativeStorageBytes() {
+    return (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3;
   }
 }

@@ -115,7 +115,7 @@ final class Server implements AutoCloseable {
               ? null
               : RocksStorage.open(
                   directory.getStoragePath(),
-                  budget.getStorageBytes(),
+                  budget.getStorageMemory(),
                   budget.loopCount(),
                   connectionLimits.getMaxStorageFileCount());
     } catch (RuntimeException exception) {

@@ -7,6 +7,7 @@ import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.storage.rocksdb.RocksStorage;
+import io.kindb.storage.rocksdb.StorageMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -83,7 +84,7 @@ class DamagedStorageTest {
 
   /** Returns the size of the manifest before it named the table file. */
   private int writeTableFile() throws Exception {
-    RocksStorage.open(storagePath, 64 << 20, 1).close();
+    RocksStorage.open(storagePath, new StorageMemory(64 << 20, 8 << 20), 1).close();
     try (RocksDB database = RocksDB.open(storagePath.toString());
         var options = new FlushOptions()) {
       int sizeBytes = (int) Files.size(findManifest());

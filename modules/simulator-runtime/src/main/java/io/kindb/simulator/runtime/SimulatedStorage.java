@@ -2,6 +2,7 @@ package io.kindb.simulator.runtime;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.GroupLoader;
 import io.kindb.storage.Storage;
@@ -124,6 +125,49 @@ public final class SimulatedStorage implements Storage {
   }
 
   private final class Session implements DiskSession {
+    private final class TreeReader implements DiskReader {
+      private final ImmutableTree tree;
+      private final Runnable readListener;
+
+      TreeReader(ImmutableTree tree, Runnable readListener) {
+        this.tree = tree;
+        this.readListener = readListener;
+      }
+
+      @Override
+      public byte @Nullable [] get(byte[] key, boolean mayBlock) {
+        if (!mayBlock && !isResident(key)) {
+          return MISS;
+        }
+        readListener.run();
+        return tree.get(key);
+      }
+
+      @Override
+      public boolean scan(
+          byte[] startKey,
+          byte[] endKey,
+          boolean descending,
+          boolean mayBlock,
+          StorageReader.Visitor visitor) {
+        boolean[] isComplete = {mayBlock || isResident(descending ? endKey : startKey)};
+        if (isComplete[0]) {
+          tree.scan(
+              startKey,
+              endKey,
+              descending,
+              (key, value) -> {
+                isComplete[0] = mayBlock || isResident(key);
+                return isComplete[0] && visitor.visit(key, value);
+              });
+        }
+        if (isComplete[0]) {
+          readListener.run();
+        }
+        return isComplete[0];
+      }
+    }
+
     private final EventLoop loop;
     private final List<Write> submittedWrites = new ArrayList<>();
     private final SortedMap<Integer, List<Write>> batchesByGroupId = new TreeMap<>();
@@ -134,7 +178,7 @@ public final class SimulatedStorage implements Storage {
 
     @Override
     public byte @Nullable [] get(byte[] key, boolean mayBlock) {
-      return mayBlock || isResident(key) ? content.get(key) : MISS;
+      return new TreeReader(content, () -> {}).get(key, mayBlock);
     }
 
     @Override
@@ -144,39 +188,20 @@ public final class SimulatedStorage implements Storage {
         boolean descending,
         boolean mayBlock,
         StorageReader.Visitor visitor) {
-      boolean[] isComplete = {mayBlock || isResident(descending ? endKey : startKey)};
-      if (isComplete[0]) {
-        content.scan(
-            startKey,
-            endKey,
-            descending,
-            (key, value) -> {
-              isComplete[0] = mayBlock || isResident(key);
-              return isComplete[0] && visitor.visit(key, value);
-            });
-      }
-      return isComplete[0];
+      return new TreeReader(content, () -> {})
+          .scan(startKey, endKey, descending, mayBlock, visitor);
     }
 
     /** The loader sees no later write, which is the worst case. */
     @Override
     public Loader getLoader() {
-      ImmutableTree loadedContent = content;
-      var reader =
-          new StorageReader() {
-            @Override
-            public byte @Nullable [] get(byte[] key) {
-              loadListener.run();
-              return loadedContent.get(key);
-            }
-
-            @Override
-            public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-              loadListener.run();
-              loadedContent.scan(startKey, endKey, descending, visitor);
-            }
-          };
+      var reader = new TreeReader(content, loadListener);
       return reads -> reads.accept(reader);
+    }
+
+    @Override
+    public long estimateGroupBytes(int groupId) {
+      return SimulatedStorage.this.estimateGroupBytes(groupId);
     }
 
     @Override

@@ -11,10 +11,12 @@ import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.rocksdb.RocksStorage;
+import io.kindb.storage.rocksdb.StorageMemory;
 import java.io.IOError;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +36,7 @@ class RocksStorageTest extends StorageContractTest {
 
   @Override
   protected Storage openStorage(SimulatedProcess process) {
-    return RocksStorage.open(directory, 32 << 20, 2, maxOpenFileCount);
+    return RocksStorage.open(directory, new StorageMemory(32 << 20, 8 << 20), 2, maxOpenFileCount);
   }
 
   @Override
@@ -66,9 +68,9 @@ class RocksStorageTest extends StorageContractTest {
     assertThat(rocksStorage.startPrefetch(1 << 20).get()).isBetween(1L << 20, fileBytes / 2);
   }
 
-  /** Each restart empties the block cache. */
+  /** Each restart empties the store's own caches. */
   @Test
-  void readOfDataOnDiskMissesInsteadOfReturningAWrongResult() {
+  void readOfDataOnDiskMissesInsteadOfReturningAWrongResult() throws Exception {
     var random = new SplittableRandom(1);
     var expected = new TreeMap<byte[], byte[]>(Bytes.ORDER);
     for (int count = 1; count <= 60_000; count++) {
@@ -88,15 +90,32 @@ class RocksStorageTest extends StorageContractTest {
     for (int restartCount = 0; restartCount < 4; restartCount++) {
       stopNode();
       startNode();
-      NonBlockingReader coldReader = session.openReader();
-      coldReader.get(expected.firstKey());
-      coldReader.scanKeys(expected.lastKey(), Bytes.computeSuccessor(expected.lastKey()), 1);
-      assertThat(coldReader.getMissCount()).isEqualTo(2);
+      dropPageCache();
+      int missCount = 0;
+      for (int count = 0; count < 20; count++) {
+        byte[] key =
+            requireNonNullElse(expected.ceilingKey(drawChildKey(random)), expected.firstKey());
+        NonBlockingReader coldReader = session.openReader();
+        byte[] value = coldReader.get(key);
+        assertThat(value).isEqualTo(coldReader.hasMisses() ? null : expected.get(key));
+        missCount += coldReader.getMissCount();
+      }
+      // A fast disk can finish a read before the system call that has started it returns.
+      assertThat(missCount > 0 || Files.getFileStore(directory).type().equals("tmpfs")).isTrue();
       for (int count = 0; count < 500; count++) {
         if (count % 100 == 0) {
+          dropPageCache();
           assertBulkScansMatch(random, expected);
         }
         assertLoadedReadsMatch(random, expected);
+      }
+    }
+  }
+
+  private void dropPageCache() throws IOException, InterruptedException {
+    try (DirectoryStream<Path> tables = Files.newDirectoryStream(directory, "*.sst")) {
+      for (Path table : tables) {
+        new ProcessBuilder("dd", "if=" + table, "iflag=nocache", "count=0").start().waitFor();
       }
     }
   }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
+import io.kindb.storage.StorageReader.Visitor;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
 import io.kindb.storage.memory.TieredSession;
@@ -39,17 +41,36 @@ class TieredSessionTest {
     boolean isResident = true;
     int readCount;
     int loadedPairCount;
+    long estimatedGroupBytes;
+
+    /** Its scans miss after their first pairs, unless they may block. */
+    private final class LoaderReader implements DiskReader {
+      @Override
+      public byte[] get(byte[] key, boolean mayBlock) {
+        loadedPairCount += mayBlock ? 1 : 0;
+        return mayBlock ? pairs.get(key) : MISS;
+      }
+
+      @Override
+      public boolean scan(
+          byte[] startKey, byte[] endKey, boolean descending, boolean mayBlock, Visitor visitor) {
+        if (mayBlock) {
+          loadedPairCount += visitPairs(startKey, endKey, descending, visitor);
+        } else {
+          visitPairs(
+              startKey,
+              endKey,
+              descending,
+              (key, value) -> visitor.visit(key, value) && key[key.length - 1] % 2 == 0);
+        }
+        return mayBlock;
+      }
+    }
 
     @Override
     public byte[] get(byte[] key, boolean mayBlock) {
       readCount++;
       return mayBlock || isResident ? pairs.get(key) : MISS;
-    }
-
-    @Override
-    public byte[] get(byte[] key) {
-      loadedPairCount++;
-      return pairs.get(key);
     }
 
     @Override
@@ -63,8 +84,13 @@ class TieredSessionTest {
     }
 
     @Override
+    public byte[] get(byte[] key) {
+      return pairs.get(key);
+    }
+
+    @Override
     public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-      loadedPairCount += visitPairs(startKey, endKey, descending, visitor);
+      visitPairs(startKey, endKey, descending, visitor);
     }
 
     private int visitPairs(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
@@ -81,7 +107,12 @@ class TieredSessionTest {
 
     @Override
     public Loader getLoader() {
-      return reads -> reads.accept(this);
+      return reads -> reads.accept(new LoaderReader());
+    }
+
+    @Override
+    public long estimateGroupBytes(int groupId) {
+      return estimatedGroupBytes;
     }
 
     @Override
@@ -170,6 +201,18 @@ class TieredSessionTest {
     assertThat(session.get(createKey(2_000_000))).isNull();
     assertThat(session.scanKeys(createKey(0), createKey(Long.MAX_VALUE), 10_000)).hasSize(550);
     assertThat(store.readCount).isZero();
+  }
+
+  @Test
+  void groupsThatExceedTheTierAreNotPreloaded() {
+    LongStream.range(0, 50_000).forEach(id -> store.put(createKey(id), ROW));
+    store.isResident = false;
+    store.estimatedGroupBytes = 5 << 20;
+
+    openSession(4 << 20);
+    simulation.runFor(1_000);
+
+    assertThat(session.getStatistics().tierUsedBytes()).isLessThan(256 << 10);
   }
 
   /** Each group has ten slices, whose loads take 10 ms on average. */

@@ -1,7 +1,7 @@
 package io.kindb.storage.memory;
 
 import io.kindb.runtime.Bytes;
-import io.kindb.storage.DiskSession;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.memory.Page.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class GroupCache {
     tree = new PageTree(pool, groupPrefix);
   }
 
-  /** Returns the value, null if the key is known to be absent, or {@link DiskSession#MISS}. */
+  /** Returns the value, null if the key is known to be absent, or {@link DiskReader#MISS}. */
   byte @Nullable [] findValue(byte[] key) {
     long keyHash = AdmissionFilter.computeHash(key);
     long hint = pool.getHints().findHint(keyHash);
@@ -43,12 +43,12 @@ final class GroupCache {
     }
     Page page = tree.findPage(key);
     if (page == null) {
-      return DiskSession.MISS;
+      return DiskReader.MISS;
     }
     int found = page.findKey(key);
     if (found < 0) {
       if (!page.isGapEmpty(~found)) {
-        return DiskSession.MISS;
+        return DiskReader.MISS;
       }
       page.markReferenced(~found - 1);
       page.markReferenced(~found);
@@ -63,7 +63,7 @@ final class GroupCache {
     return switch (page.getKind(index)) {
       case PRESENT -> page.readValue(index);
       case ABSENT -> null;
-      case UNKNOWN -> DiskSession.MISS;
+      case UNKNOWN -> DiskReader.MISS;
     };
   }
 

@@ -4,9 +4,12 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.WorkPriority;
+import io.kindb.storage.DiskSession;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -16,6 +19,8 @@ import java.util.function.Supplier;
 /**
  * Scans newly cached groups in the background while the tier has room. A group that has been
  * scanned wholly needs the store for no read, not even for a key that it lacks, until an eviction.
+ * If the groups' files exceed the tier, it scans nothing: it would fill the tier with cold rows,
+ * and a full tier admits a row only at its second read.
  */
 final class GroupPreloader {
   /** The rest of the tier is left to the keys that are really used. */
@@ -70,24 +75,43 @@ final class GroupPreloader {
   }
 
   private final EventLoop loop;
+  private final DiskSession store;
   private final PagePool pool;
   private final Supplier<NonBlockingReader> readerFactory;
   private final IntLinkedOpenHashSet waitingGroupIds = new IntLinkedOpenHashSet();
   private final Int2ObjectMap<Cursor> runningCursors = new Int2ObjectOpenHashMap<>();
+  private final Int2LongMap storedBytesByGroupId = new Int2LongOpenHashMap();
+  private long storedBytes;
 
-  GroupPreloader(EventLoop loop, PagePool pool, Supplier<NonBlockingReader> readerFactory) {
+  GroupPreloader(
+      EventLoop loop, DiskSession store, PagePool pool, Supplier<NonBlockingReader> readerFactory) {
     this.loop = loop;
+    this.store = store;
     this.pool = pool;
     this.readerFactory = readerFactory;
   }
 
   void addGroup(int groupId) {
+    storedBytesByGroupId.putIfAbsent(groupId, 0);
+    loop.executeBlocking(() -> store.estimateGroupBytes(groupId))
+        .onValue(sizeBytes -> recordSize(groupId, sizeBytes));
     runningCursors.remove(groupId);
     waitingGroupIds.add(groupId);
     startGroups();
   }
 
   void removeGroup(int groupId) {
+    storedBytes -= storedBytesByGroupId.remove(groupId);
+    endScan(groupId);
+  }
+
+  private void recordSize(int groupId, long sizeBytes) {
+    if (storedBytesByGroupId.containsKey(groupId)) {
+      storedBytes += sizeBytes - storedBytesByGroupId.put(groupId, sizeBytes);
+    }
+  }
+
+  private void endScan(int groupId) {
     waitingGroupIds.remove(groupId);
     runningCursors.remove(groupId);
     startGroups();
@@ -111,7 +135,8 @@ final class GroupPreloader {
     if (!cursor.equals(runningCursors.get(cursor.groupId))) {
       return 0;
     }
-    if (pool.getUsedBytes() >= MAX_USED_FRACTION * pool.getCapacityBytes()) {
+    if (pool.getUsedBytes() >= MAX_USED_FRACTION * pool.getCapacityBytes()
+        || storedBytes > pool.getCapacityBytes()) {
       waitingGroupIds.clear();
       runningCursors.clear();
       return 0;
@@ -125,7 +150,7 @@ final class GroupPreloader {
       cursor.startKey = startKey;
       reader.loadMisses().onValue(_ -> submitSlice(cursor, reader));
     } else if (!cursor.isSliceFull()) {
-      removeGroup(cursor.groupId);
+      endScan(cursor.groupId);
     } else if (loop.getScheduler().isServingClients()) {
       loop.schedule(
           PAUSE_MILLIS * runningCursors.size(), () -> submitSlice(cursor, readerFactory.get()));

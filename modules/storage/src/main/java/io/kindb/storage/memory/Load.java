@@ -1,9 +1,9 @@
 package io.kindb.storage.memory;
 
 import io.kindb.runtime.Bytes;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.Storage;
-import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read that a worker thread makes for an evaluation. A small result is retained, and stands for
- * the store until a write touches it. A larger one is only brought into the store's cache.
+ * the store until a write touches it. A larger one is only brought into memory.
  */
 abstract sealed class Load {
   private static final int MAX_RETAINED_BYTES = 8 << 10;
@@ -31,17 +31,22 @@ abstract sealed class Load {
 
   abstract int getGroupId();
 
+  /** Returns whether it scans more than one filter prefix. */
+  boolean isWideScan() {
+    return false;
+  }
+
   /** Makes the session's earlier writes visible to {@link #readResult}. */
   abstract void submitWrites(DiskSession store);
 
-  /** Blocks, on a worker thread. */
-  abstract void readResult(StorageReader loader);
+  /** Runs on a worker thread. Returns false after a miss, and may then be called again. */
+  abstract boolean readResult(DiskReader loader, boolean mayBlock);
 
   abstract void discardResult();
 
   static final class OfKey extends Load {
     private final byte[] key;
-    private byte @Nullable [] value = DiskSession.MISS;
+    private byte @Nullable [] value = DiskReader.MISS;
 
     OfKey(long hash, byte[] key) {
       super(hash);
@@ -59,24 +64,26 @@ abstract sealed class Load {
     }
 
     @Override
-    void readResult(StorageReader loader) {
-      value = loader.get(key);
+    boolean readResult(DiskReader loader, boolean mayBlock) {
+      value = loader.get(key, mayBlock);
+      boolean isComplete = !DiskReader.isMiss(value);
       sizeBytes = value == null ? 0 : value.length;
       if (sizeBytes > MAX_RETAINED_BYTES) {
         discardResult();
       }
+      return isComplete;
     }
 
     @Override
     void discardResult() {
-      value = DiskSession.MISS;
+      value = DiskReader.MISS;
     }
 
-    /** Returns the current value of {@code requestedKey}, null, or {@link DiskSession#MISS}. */
+    /** Returns the current value of {@code requestedKey}, null, or {@link DiskReader#MISS}. */
     byte @Nullable [] findValue(byte[] requestedKey, WriteStamps writes) {
       return Arrays.equals(key, requestedKey) && writes.isPrefixUnchanged(key, key.length, stamp)
           ? value
-          : DiskSession.MISS;
+          : DiskReader.MISS;
     }
   }
 
@@ -90,15 +97,16 @@ abstract sealed class Load {
     private final byte[] endKey;
     private final boolean descending;
     private final List<Pair> pairs = new ArrayList<>();
+    private final int maxPairCount;
     private int remainingCount;
-    private boolean hasAllPairs = true;
+    private boolean hasAllPairs;
 
     OfRange(long hash, byte[] startKey, byte[] endKey, boolean descending, int maxPairCount) {
       super(hash);
       this.startKey = startKey;
       this.endKey = endKey;
       this.descending = descending;
-      remainingCount = maxPairCount;
+      this.maxPairCount = maxPairCount;
     }
 
     @Override
@@ -107,13 +115,22 @@ abstract sealed class Load {
     }
 
     @Override
+    boolean isWideScan() {
+      return Storage.computeSharedLength(startKey, endKey) < Storage.FILTER_PREFIX_LENGTH;
+    }
+
+    @Override
     void submitWrites(DiskSession store) {
       store.submitRange(startKey, endKey);
     }
 
     @Override
-    void readResult(StorageReader loader) {
-      loader.scan(startKey, endKey, descending, this::addPair);
+    boolean readResult(DiskReader loader, boolean mayBlock) {
+      pairs.clear();
+      hasAllPairs = true;
+      sizeBytes = 0;
+      remainingCount = maxPairCount;
+      return loader.scan(startKey, endKey, descending, mayBlock, this::addPair);
     }
 
     @Override

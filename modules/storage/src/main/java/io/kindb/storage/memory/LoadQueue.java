@@ -5,6 +5,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.DiskSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,12 +15,10 @@ import java.util.List;
  * Runs one event loop's reads from the disk on a bounded number of worker threads, which leaves
  * workers for the log. Evaluations take turns, so a single row does not wait for a large batch.
  *
- * <p>Waking a worker costs as much as a read from the page cache. So a worker gets as many loads as
- * have recently fitted in {@link #TARGET_BATCH_NANOS}, and loads that wait for the disk run in
- * parallel.
+ * <p>Waking a worker costs more than a read from the disk. So the loads of a turn share one worker,
+ * which starts all their reads before it waits for any.
  */
 final class LoadQueue {
-  private static final long TARGET_BATCH_NANOS = 400_000;
   private static final int MAX_BATCH_SIZE = 32;
   private static final int AVERAGED_BATCH_COUNT = 8;
 
@@ -57,9 +56,8 @@ final class LoadQueue {
   private boolean isStartScheduled;
   private int runningCount;
   private long loadCount;
-  private long meanLoadNanos = TARGET_BATCH_NANOS / MAX_BATCH_SIZE;
 
-  /** As {@code meanLoadNanos}, including the waits for a worker, for a CPU and for the loop. */
+  /** A batch's time for each load, including the waits for a worker, for a CPU and for the loop. */
   private long meanElapsedNanos;
 
   /**
@@ -120,18 +118,30 @@ final class LoadQueue {
   }
 
   private void startBatches() {
-    int batchSize = Math.clamp(TARGET_BATCH_NANOS / Math.max(1, meanLoadNanos), 1, MAX_BATCH_SIZE);
     while (runningCount < maxRunningCount && !waitingRequests.isEmpty()) {
       var batch = new ArrayList<StartedLoad>();
-      while (batch.size() < batchSize && !waitingRequests.isEmpty()) {
+      int maxWideScanCount = Math.ceilDiv(waitingRequests.size(), maxRunningCount);
+      do {
         startNextLoads(batch);
-      }
+      } while (canExtendBatch(batch, maxWideScanCount));
       runningCount++;
       DiskSession.Loader loader = store.getLoader();
       long startNanos = loop.getMonotonicNanos();
       loop.executeBlocking(() -> readBatch(batch, loader))
-          .onValue(durationNanos -> finishBatch(batch, startNanos, durationNanos));
+          .onValue(_ -> finishBatch(batch, startNanos));
     }
+  }
+
+  /**
+   * A wide scan reads its blocks one after another. So such scans are divided among the workers, up
+   * to {@code maxWideScanCount} for each, and share none with the loads of other evaluations.
+   */
+  private boolean canExtendBatch(List<StartedLoad> batch, int maxWideScanCount) {
+    Request next = waitingRequests.peek();
+    boolean isWide = batch.getLast().load.isWideScan();
+    return next != null
+        && batch.size() < (isWide ? Math.min(maxWideScanCount, MAX_BATCH_SIZE) : MAX_BATCH_SIZE)
+        && next.loads.get(next.startedCount).isWideScan() == isWide;
   }
 
   private void startNextLoads(List<StartedLoad> batch) {
@@ -149,17 +159,26 @@ final class LoadQueue {
     }
   }
 
-  /** Runs on a worker thread, and returns its duration. */
-  private long readBatch(List<StartedLoad> batch, DiskSession.Loader loader) {
-    long startNanos = loop.getMonotonicNanos();
-    loader.runReads(reader -> batch.forEach(started -> started.load.readResult(reader)));
-    return loop.getMonotonicNanos() - startNanos;
+  /** Runs on a worker thread. */
+  private static Unit readBatch(List<StartedLoad> batch, DiskSession.Loader loader) {
+    loader.runReads(reader -> readResults(batch, reader));
+    return Unit.VALUE;
   }
 
-  private void finishBatch(List<StartedLoad> batch, long startNanos, long durationNanos) {
+  /** The first pass starts the reads from the disk, so the second waits for all of them at once. */
+  private static void readResults(List<StartedLoad> batch, DiskReader reader) {
+    var missedLoads = new ArrayList<Load>();
+    for (StartedLoad started : batch) {
+      if (batch.size() == 1 || !started.load.readResult(reader, /* mayBlock= */ false)) {
+        missedLoads.add(started.load);
+      }
+    }
+    missedLoads.forEach(load -> load.readResult(reader, /* mayBlock= */ true));
+  }
+
+  private void finishBatch(List<StartedLoad> batch, long startNanos) {
     long elapsedNanos = loop.getMonotonicNanos() - startNanos;
     meanElapsedNanos += (elapsedNanos / batch.size() - meanElapsedNanos) / AVERAGED_BATCH_COUNT;
-    meanLoadNanos += (durationNanos / batch.size() - meanLoadNanos) / AVERAGED_BATCH_COUNT;
     runningCount--;
     startBatches();
     for (StartedLoad started : batch) {

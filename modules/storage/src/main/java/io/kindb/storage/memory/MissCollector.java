@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.storage.DiskSession;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.NonBlockingReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -85,14 +85,14 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
     long hash = AdmissionFilter.computeHash(key);
     if (findLoad(hash) instanceof Load.OfKey load) {
       byte[] value = load.findValue(key, session.writes);
-      return DiskSession.isMiss(value) ? session.store.get(key, /* mayBlock= */ true) : value;
+      return DiskReader.isMiss(value) ? session.store.get(key, /* mayBlock= */ true) : value;
     }
-    byte[] value = DiskSession.MISS;
+    byte[] value = DiskReader.MISS;
     if (shouldAskStore()) {
       value = session.store.get(key, /* mayBlock= */ false);
-      session.probes.recordProbe(DiskSession.isMiss(value));
+      session.probes.recordProbe(DiskReader.isMiss(value));
     }
-    if (DiskSession.isMiss(value)) {
+    if (DiskReader.isMiss(value)) {
       getMisses().add(new Load.OfKey(hash, key));
     }
     return value;
@@ -122,7 +122,7 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
 
   private byte @Nullable [] readValue(byte[] key, boolean mayCache) {
     byte[] value = session.findValue(key, this, mayCache);
-    return DiskSession.isMiss(value) ? null : value;
+    return DiskReader.isMiss(value) ? null : value;
   }
 
   /**

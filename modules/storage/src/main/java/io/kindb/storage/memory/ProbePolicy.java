@@ -1,11 +1,12 @@
 package io.kindb.storage.memory;
 
 /**
- * Decides whether the event loop asks the store's caches before it leaves a read to a worker. A
- * probe that misses costs half as much as the read, so while many miss, only samples are probed.
+ * Decides whether the event loop tries a read before it leaves it to a worker. A probe that misses
+ * also submits the read to the disk, which costs more than the rest of it. So while most probes
+ * miss, only samples are probed.
  */
 final class ProbePolicy {
-  private static final double MAX_MISS_FRACTION = 0.3;
+  private static final double MAX_MISS_FRACTION = 0.5;
   private static final int AVERAGED_PROBE_COUNT = 64;
   private static final int READS_PER_SAMPLE = 32;
 

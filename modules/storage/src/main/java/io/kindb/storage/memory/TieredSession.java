@@ -1,12 +1,13 @@
 package io.kindb.storage.memory;
 
-import static io.kindb.storage.DiskSession.MISS;
+import static io.kindb.storage.DiskReader.MISS;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Slices;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
@@ -105,7 +106,7 @@ public final class TieredSession implements StorageSession {
     loadQueue = new LoadQueue(loop, store, writes, maxLoadCount, /* runLength= */ 1);
     bulkLoadQueue =
         new LoadQueue(loop, store, writes, Math.ceilDiv(2 * maxLoadCount, 3), BULK_RUN_LENGTH);
-    preloader = new GroupPreloader(loop, pool, this::openReader);
+    preloader = new GroupPreloader(loop, store, pool, this::openReader);
   }
 
   @Override
@@ -278,7 +279,7 @@ public final class TieredSession implements StorageSession {
   }
 
   /**
-   * Returns the value, null, or {@link DiskSession#MISS}. With {@code mayCache}, a value from the
+   * Returns the value, null, or {@link DiskReader#MISS}. With {@code mayCache}, a value from the
    * store is offered to the tier.
    */
   byte @Nullable [] findValue(byte[] key, StoreAccess access, boolean mayCache) {
@@ -288,13 +289,13 @@ public final class TieredSession implements StorageSession {
     readCount++;
     GroupCache cache = findCache(key);
     byte[] value = cache == null ? MISS : cache.findValue(key);
-    if (DiskSession.isMiss(value)) {
+    if (DiskReader.isMiss(value)) {
       missCount++;
       value = access.readStoredValue(key);
       if (mayCache
           && cache != null
           && value != null
-          && !DiskSession.isMiss(value)
+          && !DiskReader.isMiss(value)
           && pool.canHoldRecord(key, value)) {
         cache.offerPair(key, value);
       }

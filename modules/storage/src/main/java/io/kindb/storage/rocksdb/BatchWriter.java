@@ -8,10 +8,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * Sorts a session's full batches and inserts them into the memtable, on a worker thread. The loop
@@ -20,8 +16,6 @@ import org.rocksdb.WriteOptions;
  * <p>Invariant: a group has at most one queued batch, so its batches are written in order.
  */
 final class BatchWriter implements AutoCloseable {
-  private static final int MIN_HINTED_BATCH_BYTES = 4 << 10;
-
   /** A batch that no longer changes. The first thread that needs it written writes it. */
   private final class QueuedBatch {
     final int groupId;
@@ -35,7 +29,7 @@ final class BatchWriter implements AutoCloseable {
 
     synchronized void writeOnce() {
       if (!isFinished) {
-        writeToMemtable(batch);
+        memtableWriter.writeBatch(batch);
         isFinished = true;
       }
     }
@@ -46,13 +40,8 @@ final class BatchWriter implements AutoCloseable {
   }
 
   private final Function<Supplier<Unit>, Promise<Unit>> executeBlocking;
-  private final RocksDB database;
+  private final MemtableWriter memtableWriter;
   private final long maxMemoryBytes;
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-
-  /** The hint halves the cost of a large batch whose keys are in order. */
-  private final WriteOptions hintedWriteOptions =
-      new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
 
   /** Oldest first. */
   private final Int2ObjectLinkedOpenHashMap<QueuedBatch> batchesByGroupId =
@@ -64,15 +53,11 @@ final class BatchWriter implements AutoCloseable {
   /** {@code executeBlocking} is {@link EventLoop#executeBlocking} of the session's loop. */
   BatchWriter(
       Function<Supplier<Unit>, Promise<Unit>> executeBlocking,
-      RocksDB database,
+      MemtableWriter memtableWriter,
       long maxMemoryBytes) {
     this.executeBlocking = executeBlocking;
-    this.database = database;
+    this.memtableWriter = memtableWriter;
     this.maxMemoryBytes = maxMemoryBytes;
-  }
-
-  WriteOptions getWriteOptions() {
-    return writeOptions;
   }
 
   /** Returns the batch of {@code groupId} that the memtable may lack. */
@@ -95,7 +80,7 @@ final class BatchWriter implements AutoCloseable {
   /** Writes {@code batch} on the calling loop. */
   void writeBatch(int groupId, PendingBatch batch) {
     finishGroup(groupId);
-    writeToMemtable(batch);
+    memtableWriter.writeBatch(batch);
   }
 
   /** Returns when the queued batch of {@code groupId} is in the memtable. */
@@ -117,8 +102,6 @@ final class BatchWriter implements AutoCloseable {
   @Override
   public void close() {
     batchesByGroupId.values().forEach(QueuedBatch::discard);
-    writeOptions.close();
-    hintedWriteOptions.close();
   }
 
   private void startWorker() {
@@ -144,14 +127,5 @@ final class BatchWriter implements AutoCloseable {
     }
     isWorkerRunning = false;
     startWorker();
-  }
-
-  private void writeToMemtable(PendingBatch batch) {
-    boolean hinted = batch.getSizeBytes() >= MIN_HINTED_BATCH_BYTES;
-    try (var nativeBatch = new WriteBatch(batch.serialize())) {
-      database.write(hinted ? hintedWriteOptions : writeOptions, nativeBatch);
-    } catch (RocksDBException exception) {
-      throw RocksStorage.createError(exception);
-    }
   }
 }

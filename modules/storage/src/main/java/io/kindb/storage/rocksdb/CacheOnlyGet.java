@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.kindb.storage.DiskSession;
+import io.kindb.storage.DiskReader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -63,7 +63,7 @@ final class CacheOnlyGet implements AutoCloseable {
     callNative(() -> SET_READ_TIER.invoke(options, (int) ReadTier.BLOCK_CACHE_TIER.getValue()));
   }
 
-  /** Returns the value, null, or {@link DiskSession#MISS}. */
+  /** Returns the value, null, or {@link DiskReader#MISS}. */
   byte @Nullable [] get(byte[] key) {
     if (key.length > keyBuffer.byteSize()) {
       keyBuffer = Arena.ofAuto().allocate(2L * key.length);
@@ -98,7 +98,7 @@ final class CacheOnlyGet implements AutoCloseable {
       if (!message.startsWith("Result incomplete")) {
         throw createException(message);
       }
-      return DiskSession.MISS;
+      return DiskReader.MISS;
     }
     if (slice == 0) {
       return null;

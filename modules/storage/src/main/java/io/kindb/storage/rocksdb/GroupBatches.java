@@ -2,8 +2,6 @@ package io.kindb.storage.rocksdb;
 
 import io.kindb.storage.Storage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /**
  * A session's unsubmitted writes, in one batch for each group.
@@ -21,7 +19,7 @@ final class GroupBatches implements AutoCloseable {
   /** A batch copies a value up to three times on the heap. */
   private static final int MIN_UNBATCHED_VALUE_BYTES = 1 << 20;
 
-  private final RocksDB database;
+  private final MemtableWriter memtableWriter;
   private final long maxMemoryBytes;
 
   /** Oldest first. */
@@ -31,15 +29,16 @@ final class GroupBatches implements AutoCloseable {
   private final BatchWriter writer;
   private long memoryBytes;
 
-  GroupBatches(RocksDB database, BatchWriter writer, long maxMemoryBytes) {
-    this.database = database;
+  GroupBatches(MemtableWriter memtableWriter, BatchWriter writer, long maxMemoryBytes) {
+    this.memtableWriter = memtableWriter;
     this.maxMemoryBytes = maxMemoryBytes;
     this.writer = writer;
   }
 
   void addPut(byte[] key, byte[] value) {
     if (value.length >= MIN_UNBATCHED_VALUE_BYTES) {
-      writeUnbatchedValue(key, value);
+      submitGroup(Storage.getGroupId(key));
+      memtableWriter.writePair(key, value);
       return;
     }
     PendingBatch batch = getBatch(key);
@@ -54,11 +53,7 @@ final class GroupBatches implements AutoCloseable {
   /** Writes at once: RocksDB crashes if a hinted batch contains a range deletion. */
   void deleteRange(byte[] startKey, byte[] endKey) {
     submitRange(startKey, endKey);
-    try {
-      database.deleteRange(writer.getWriteOptions(), startKey, endKey);
-    } catch (RocksDBException exception) {
-      throw RocksStorage.createError(exception);
-    }
+    memtableWriter.deleteRange(startKey, endKey);
   }
 
   /** Submits the writes that {@link PendingBatch#mayAffectPrefix} reports. */
@@ -100,15 +95,6 @@ final class GroupBatches implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
-  }
-
-  private void writeUnbatchedValue(byte[] key, byte[] value) {
-    submitGroup(Storage.getGroupId(key));
-    try {
-      database.put(writer.getWriteOptions(), key, value);
-    } catch (RocksDBException exception) {
-      throw RocksStorage.createError(exception);
-    }
   }
 
   private PendingBatch getBatch(byte[] key) {

@@ -3,6 +3,7 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
+import io.kindb.storage.table.UnflushedWrites;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -115,6 +116,13 @@ final class PendingBatch {
       }
     }
     return addHeader(sorted.toByteArray(), keptCount);
+  }
+
+  void recordKeys(UnflushedWrites unflushedWrites) {
+    for (int index = 0; index < getRecordCount(); index++) {
+      int start = getOffset(index, KEY_START);
+      unflushedWrites.recordKey(records.getBuffer(), start, getOffset(index, KEY_END) - start);
+    }
   }
 
   private static byte[] addHeader(byte[] serialized, int recordCount) {

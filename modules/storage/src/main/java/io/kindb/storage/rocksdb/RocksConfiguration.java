@@ -3,6 +3,7 @@ package io.kindb.storage.rocksdb;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.storage.Storage;
+import io.kindb.storage.table.TableSet;
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -25,7 +26,6 @@ import org.rocksdb.SstFileManager;
 /** RocksDB's options for a memory budget, with the native objects that they refer to. */
 final class RocksConfiguration implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final int MEMTABLE_COUNT = 4;
   private static final int TABLE_CACHE_SHARD_BITS = 2;
   private static final int UNLIMITED_COUNT = 1 << 20;
   private static final long UNLIMITED_BYTES = 1L << 60;
@@ -46,12 +46,6 @@ final class RocksConfiguration implements AutoCloseable {
   private static final long MIN_COMPACTION_LIMIT_BYTES = 256 * MIB;
 
   /**
-   * Pinned, so that a newer RocksDB writes files that the previous release can read. Raising it
-   * needs a new version of the data directory.
-   */
-  private static final int TABLE_FORMAT_VERSION = 7;
-
-  /**
    * Erases all cached blocks of a file that a compaction has deleted. Otherwise they stay until the
    * cache is full, which takes hours under a moderate load. See
    * journal/bugs/resident-memory-kept-growing.md.
@@ -63,12 +57,11 @@ final class RocksConfiguration implements AutoCloseable {
   private final Options options;
   private final SstFileManager fileManager = createFileManager();
 
-  RocksConfiguration(long memoryBudgetBytes, int backgroundThreadCount) {
-    long memtableBytes = Math.clamp(memoryBudgetBytes / 12, 4 * MIB, 256 * MIB);
-    long cacheBytes = Math.max(8 * MIB, memoryBudgetBytes - MEMTABLE_COUNT * memtableBytes);
+  RocksConfiguration(StorageMemory memory, int backgroundThreadCount) {
+    long memtableBytes = memory.getMemtableBytes();
     cache =
         new HyperClockCache(
-            cacheBytes,
+            memory.getBlockCacheBytes(),
             /* estimatedEntryCharge= */ 0,
             /* numShardBits= */ -1,
             /* strictCapacityLimit= */ false);
@@ -133,11 +126,12 @@ final class RocksConfiguration implements AutoCloseable {
 
   /**
    * Filters and indexes are partitioned into blocks. Whole ones take megabytes for each file, and
-   * once they exceed the cache, each miss reads that much.
+   * once they exceed the cache, each miss reads that much. {@link TableSet} relies on these
+   * options.
    */
   private BlockBasedTableConfig createTableConfiguration() {
     return new BlockBasedTableConfig()
-        .setFormatVersion(TABLE_FORMAT_VERSION)
+        .setFormatVersion(TableSet.FORMAT_VERSION)
         .setChecksumType(ChecksumType.kXXH3)
         .setBlockCache(cache)
         .setBlockRestartInterval(KEYS_PER_RESTART_POINT)

@@ -1,9 +1,12 @@
 package io.kindb.storage.rocksdb;
 
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.StorageReader;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadTier;
@@ -13,47 +16,66 @@ import org.rocksdb.ReadTier;
  * one costs about as much as its seek. Thread-safe. See journal/design/cold-cascades.md.
  */
 final class RocksLoader implements DiskSession.Loader, AutoCloseable {
-  private record BatchReader(BlockingReader reader, PrefixIterator iterator)
-      implements StorageReader {
+  /** Only a blocking read asks RocksDB, since another one would start no read from the disk. */
+  private record DatabaseReader(BlockingReader reader, PrefixIterator iterator)
+      implements DiskReader {
     @Override
-    public byte @Nullable [] get(byte[] key) {
-      return reader.get(key);
+    public byte @Nullable [] get(byte[] key, boolean mayBlock) {
+      return mayBlock ? reader.get(key) : MISS;
     }
 
     @Override
-    public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    public boolean scan(
+        byte[] startKey,
+        byte[] endKey,
+        boolean descending,
+        boolean mayBlock,
+        StorageReader.Visitor visitor) {
+      if (!mayBlock) {
+        return false;
+      }
       byte[] limit = reader.prefixLimit().findEndWithinPrefix(startKey, endKey);
       if (limit != null && PrefixIterator.supportsBounds(startKey, limit)) {
         iterator.scan(startKey, limit, descending, visitor);
       } else {
         reader.scan(startKey, endKey, descending, visitor);
       }
+      return true;
     }
   }
 
-  private final BlockingReader reader;
-  private final Queue<PrefixIterator> idleIterators = new ConcurrentLinkedQueue<>();
+  private record BatchReader(DiskReader reader, PrefixIterator iterator) {}
 
-  RocksLoader(BlockingReader reader) {
-    this.reader = reader;
+  private final BlockingReader blockingReader;
+  private final TableTracker tableTracker;
+
+  /** The most recently used one comes first, since its buffers may still be in a CPU's cache. */
+  private final Deque<BatchReader> idleReaders = new ConcurrentLinkedDeque<>();
+
+  RocksLoader(BlockingReader blockingReader, TableTracker tableTracker) {
+    this.blockingReader = blockingReader;
+    this.tableTracker = tableTracker;
   }
 
   @Override
-  public void runReads(Consumer<StorageReader> reads) {
-    PrefixIterator iterator = idleIterators.poll();
-    if (iterator == null) {
-      iterator = new PrefixIterator(reader.database(), ReadTier.READ_ALL_TIER);
-    }
+  public void runReads(Consumer<DiskReader> reads) {
+    BatchReader batchReader = requireNonNullElseGet(idleReaders.poll(), this::createReader);
     try {
-      reads.accept(new BatchReader(reader, iterator));
+      reads.accept(batchReader.reader);
     } finally {
-      iterator.closeIterator();
-      idleIterators.add(iterator);
+      batchReader.iterator.closeIterator();
+      idleReaders.push(batchReader);
     }
   }
 
   @Override
   public void close() {
-    idleIterators.forEach(PrefixIterator::close);
+    idleReaders.forEach(batchReader -> batchReader.iterator.close());
+  }
+
+  private BatchReader createReader() {
+    var iterator = new PrefixIterator(blockingReader.database(), ReadTier.READ_ALL_TIER);
+    return new BatchReader(
+        tableTracker.createReader(new DatabaseReader(blockingReader, iterator)), iterator);
   }
 }

@@ -3,6 +3,7 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.DiskReader;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.GroupLoader;
 import io.kindb.storage.Storage;
@@ -10,48 +11,34 @@ import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSnapshot;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
-import org.rocksdb.RocksDB;
 
 /** One loop's session. A read that may depend on a pending batch submits that batch first. */
 final class RocksSession implements DiskSession {
   private static final long BACKLOG_POLL_MILLIS = 10;
 
   private final EventLoop loop;
-  private final RocksDB database;
-  private final Options databaseOptions;
-  private final PrefixLimit prefixLimit;
-  private final PrefixScanner prefixScanner;
-  private final CacheOnlyGet cacheOnlyGet;
-  private final BlockingReader blockingReader;
+  private final OpenDatabase opened;
+  private final LoopReader databaseReader;
+  private final DiskReader reader;
   private final RocksLoader loader;
   private final GroupBatches batches;
 
-  RocksSession(
-      EventLoop loop,
-      RocksDB database,
-      Options databaseOptions,
-      PrefixLimit prefixLimit,
-      long batchBytes) {
-    this.databaseOptions = databaseOptions;
-    this.batches =
-        new GroupBatches(
-            database, new BatchWriter(loop::executeBlocking, database, batchBytes / 2), batchBytes);
+  RocksSession(EventLoop loop, OpenDatabase opened, long batchBytes) {
     this.loop = loop;
-    this.database = database;
-    this.prefixLimit = prefixLimit;
-    this.prefixScanner = new PrefixScanner(loop, database);
-    this.cacheOnlyGet = new CacheOnlyGet(database);
-    this.blockingReader = new BlockingReader(database, prefixLimit);
-    this.loader = new RocksLoader(blockingReader);
+    this.opened = opened;
+    var batchWriter =
+        new BatchWriter(loop::executeBlocking, opened.memtableWriter(), batchBytes / 2);
+    batches = new GroupBatches(opened.memtableWriter(), batchWriter, batchBytes);
+    var blockingReader = new BlockingReader(opened.database(), opened.prefixLimit());
+    databaseReader = new LoopReader(loop, blockingReader);
+    reader = opened.tableTracker().createReader(databaseReader);
+    loader = new RocksLoader(blockingReader, opened.tableTracker());
   }
 
   @Override
   public byte @Nullable [] get(byte[] key, boolean mayBlock) {
     submitKey(key);
-    return mayBlock ? blockingReader.get(key) : cacheOnlyGet.get(key);
+    return reader.get(key, mayBlock);
   }
 
   @Override
@@ -61,22 +48,18 @@ final class RocksSession implements DiskSession {
       boolean descending,
       boolean mayBlock,
       StorageReader.Visitor visitor) {
-    byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
     submitRange(startKey, endKey);
-    if (mayBlock) {
-      blockingReader.scan(startKey, endKey, descending, visitor);
-      return true;
-    }
-    if (limit != null && PrefixIterator.supportsBounds(startKey, limit)) {
-      return prefixScanner.scan(startKey, limit, descending, visitor);
-    }
-    ReadOptions options = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
-    return Scans.scanOnce(database, options, startKey, endKey, limit, descending, visitor);
+    return reader.scan(startKey, endKey, descending, mayBlock, visitor);
   }
 
   @Override
   public Loader getLoader() {
     return loader;
+  }
+
+  @Override
+  public long estimateGroupBytes(int groupId) {
+    return SpaceManager.estimateGroupBytes(opened.database(), groupId);
   }
 
   @Override
@@ -96,7 +79,7 @@ final class RocksSession implements DiskSession {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    prefixLimit.observeKey(key);
+    opened.prefixLimit().observeKey(key);
     batches.addPut(key, value);
   }
 
@@ -126,7 +109,7 @@ final class RocksSession implements DiskSession {
   public Promise<Unit> awaitWriteCapacity() {
     return Promise.repeatWhile(
         () ->
-            WriteBacklog.isExcessive(database)
+            WriteBacklog.isExcessive(opened.database())
                 ? loop.sleep(BACKLOG_POLL_MILLIS).map(_ -> true)
                 : Promise.of(false));
   }
@@ -134,19 +117,18 @@ final class RocksSession implements DiskSession {
   @Override
   public GroupLoader openGroupLoader(int groupId) {
     submitGroup(groupId);
-    return new SstLoader(database, databaseOptions, prefixLimit);
+    return new SstLoader(opened);
   }
 
   @Override
   public StorageSnapshot createSnapshot(int groupId) {
     submitGroup(groupId);
-    return new RocksSnapshot(database, databaseOptions, prefixLimit);
+    return new RocksSnapshot(opened.database(), opened.options(), opened.prefixLimit());
   }
 
   void close() {
-    prefixScanner.close();
+    databaseReader.close();
     loader.close();
     batches.close();
-    cacheOnlyGet.close();
   }
 }

@@ -7,6 +7,8 @@ import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSize;
 import io.kindb.storage.memory.TieredSession;
+import io.kindb.storage.table.TableSet;
+import io.kindb.storage.table.UnflushedWrites;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +18,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -58,7 +61,7 @@ public final class RocksStorage implements Storage {
 
   private final RocksConfiguration configuration;
   private final RocksDB database;
-  private final PrefixLimit prefixLimit;
+  private final OpenDatabase opened;
   private final SpaceManager spaceManager;
   private final long sessionTierBytes;
   private final int loopCount;
@@ -68,45 +71,64 @@ public final class RocksStorage implements Storage {
   private @Nullable TableFilePrefetcher prefetcher;
 
   private RocksStorage(
-      RocksConfiguration configuration, RocksDB database, long tierBytes, int loopCount)
+      RocksConfiguration configuration,
+      RocksDB database,
+      TableTracker tableTracker,
+      long tierBytes,
+      int loopCount)
       throws RocksDBException {
     this.sessionTierBytes = tierBytes / loopCount;
     this.loopCount = loopCount;
     this.configuration = configuration;
     this.database = database;
-    this.prefixLimit = new PrefixLimit(database);
+    this.opened =
+        new OpenDatabase(
+            database,
+            configuration.getOptions(),
+            new PrefixLimit(database),
+            tableTracker,
+            tableTracker.createWriter(database));
     this.spaceManager = new SpaceManager(database, configuration.getFileManager());
     SstLoader.deleteUnfinishedFiles(database);
+    tableTracker.startTracking(database);
   }
 
   /** Opens a store that keeps all its files open. */
-  public static RocksStorage open(Path directory, long memoryBudgetBytes, int loopCount) {
-    return open(directory, memoryBudgetBytes, loopCount, Integer.MAX_VALUE);
+  public static RocksStorage open(Path directory, StorageMemory memory, int loopCount) {
+    return open(directory, memory, loopCount, Integer.MAX_VALUE);
   }
 
   /**
    * Opens the store in {@code directory}, creating it if it is absent.
    *
-   * @param memoryBudgetBytes the total size of the memory tier, the memtables and the block cache
    * @param maxOpenFileCount the files that stay open between reads, or {@link Integer#MAX_VALUE}
    * @throws CorruptDataException if the files are damaged
    * @throws UnknownFormatException if a later version of RocksDB wrote them
    */
   public static RocksStorage open(
-      Path directory, long memoryBudgetBytes, int loopCount, int maxOpenFileCount) {
+      Path directory, StorageMemory memory, int loopCount, int maxOpenFileCount) {
     boolean isNew = !hasDatabase(directory);
     loadNativeLibrary(directory);
-    long tierBytes = memoryBudgetBytes / 3;
-    var configuration =
-        new RocksConfiguration(memoryBudgetBytes - tierBytes, Math.max(2, loopCount));
-    configuration.limitOpenFiles(maxOpenFileCount);
+    var configuration = new RocksConfiguration(memory, Math.max(2, loopCount));
+    // RocksDB and the table set each have their own descriptor of a file.
+    int fileCountLimit =
+        maxOpenFileCount == Integer.MAX_VALUE ? maxOpenFileCount : maxOpenFileCount / 2;
+    configuration.limitOpenFiles(fileCountLimit);
+    var tableTracker =
+        new TableTracker(
+            new TableSet(memory.getMetadataCacheBytes(), fileCountLimit),
+            new UnflushedWrites(memory.getWriteFilterBytes()));
+    configuration.getOptions().setCreateIfMissing(isNew).setListeners(List.of(tableTracker));
     try {
       return new RocksStorage(
           configuration,
-          RocksDB.open(configuration.getOptions().setCreateIfMissing(isNew), directory.toString()),
-          tierBytes,
+          RocksDB.open(configuration.getOptions(), directory.toString()),
+          tableTracker,
+          memory.getTierBytes(),
           loopCount);
     } catch (RocksDBException exception) {
+      tableTracker.stopTracking();
+      tableTracker.close();
       configuration.close();
       throw createOpenFailure(directory, exception);
     }
@@ -123,7 +145,7 @@ public final class RocksStorage implements Storage {
     }
     loadNativeLibrary(directory);
     try (var configuration =
-            new RocksConfiguration(/* memoryBudgetBytes= */ 0, /* backgroundThreadCount= */ 1);
+            new RocksConfiguration(new StorageMemory(0, 0), /* backgroundThreadCount= */ 1);
         RocksDB database =
             RocksDB.openReadOnly(
                 configuration.getOptions().setMaxOpenFiles(READ_ONLY_OPEN_FILE_COUNT),
@@ -158,6 +180,7 @@ public final class RocksStorage implements Storage {
     } catch (RocksDBException exception) {
       throw createError(exception);
     }
+    opened.tableTracker().updateFiles();
   }
 
   @Override
@@ -197,7 +220,10 @@ public final class RocksStorage implements Storage {
     sessionsByLoopIndex.values().forEach(session -> session.store.close());
     tierArena.close();
     spaceManager.close();
+    opened.memtableWriter().close();
+    opened.tableTracker().stopTracking();
     database.close();
+    opened.tableTracker().close();
     configuration.close();
   }
 
@@ -211,8 +237,7 @@ public final class RocksStorage implements Storage {
 
   private LoopSession createSession(EventLoop loop) {
     long batchBytes = Math.min(MAX_SESSION_BATCH_BYTES, sessionTierBytes / 32);
-    var store =
-        new RocksSession(loop, database, configuration.getOptions(), prefixLimit, batchBytes);
+    var store = new RocksSession(loop, opened, batchBytes);
     return new LoopSession(
         store,
         new TieredSession(

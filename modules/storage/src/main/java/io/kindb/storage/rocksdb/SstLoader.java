@@ -20,8 +20,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * Writes a group's pairs, or the parts of an {@link SstExporter}, to SST files and ingests them, so
@@ -42,6 +40,7 @@ final class SstLoader implements GroupLoader {
 
   private static final AtomicLong TEMPORARY_FILE_COUNT = new AtomicLong();
 
+  private final OpenDatabase opened;
   private final RocksDB database;
   private final Options options;
   private final PrefixLimit prefixLimit;
@@ -53,10 +52,11 @@ final class SstLoader implements GroupLoader {
   /** The size of the pairs in {@code bufferedPairs} or {@code writer}. */
   private long pendingBytes;
 
-  SstLoader(RocksDB database, Options options, PrefixLimit prefixLimit) {
-    this.database = database;
-    this.options = options;
-    this.prefixLimit = prefixLimit;
+  SstLoader(OpenDatabase opened) {
+    this.opened = opened;
+    database = opened.database();
+    options = opened.options();
+    prefixLimit = opened.prefixLimit();
   }
 
   /** Returns a new path that {@link #deleteUnfinishedFiles} covers. */
@@ -127,6 +127,7 @@ final class SstLoader implements GroupLoader {
         writeBufferedPairs();
       } else {
         ingestFiles();
+        opened.tableTracker().updateFiles();
         pendingPaths.clear();
       }
       pendingBytes = 0;
@@ -170,16 +171,11 @@ final class SstLoader implements GroupLoader {
     return writer;
   }
 
-  private void writeBufferedPairs() throws RocksDBException {
-    try (var batch = new WriteBatch();
-        var writeOptions =
-            new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true)) {
-      for (Pair pair : bufferedPairs) {
-        batch.put(pair.key, pair.value);
-      }
-      database.write(writeOptions, batch);
-      bufferedPairs.clear();
-    }
+  private void writeBufferedPairs() {
+    var batch = new PendingBatch();
+    bufferedPairs.forEach(pair -> batch.addPut(pair.key, pair.value));
+    opened.memtableWriter().writeBatch(batch);
+    bufferedPairs.clear();
   }
 
   /**

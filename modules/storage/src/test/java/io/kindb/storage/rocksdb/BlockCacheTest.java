@@ -20,7 +20,9 @@ class BlockCacheTest {
   @Test
   void rewritesOfTheSameKeysDoNotGrowTheCache(@TempDir Path directory) throws RocksDBException {
     RocksDB.loadLibrary();
-    try (var configuration = new RocksConfiguration(256 << 20, /* backgroundThreadCount= */ 2);
+    try (var configuration =
+            new RocksConfiguration(
+                new StorageMemory(256 << 20, 8 << 20), /* backgroundThreadCount= */ 2);
         // The files are then deleted before compactRange returns.
         var database =
             RocksDB.open(

@@ -2,7 +2,7 @@ package io.kindb.storage.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.storage.DiskSession;
+import io.kindb.storage.DiskReader;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,14 +42,14 @@ class CacheOnlyGetTest {
     assertThat(cacheOnlyGet.get(FLUSHED_KEY)).isEqualTo(FLUSHED_VALUE);
     assertThat(cacheOnlyGet.get(new byte[] {1})).isNull();
     assertThat(cacheOnlyGet.get(entryKey)).isEmpty();
-    assertThat(cacheOnlyGet.get(entryKey)).isNotSameAs(DiskSession.MISS);
+    assertThat(cacheOnlyGet.get(entryKey)).isNotSameAs(DiskReader.MISS);
   }
 
   @Test
   void reportsAKeyWhoseNewestValueIsOnTheDiskOnly() throws RocksDBException {
     putAndFlush(FLUSHED_KEY, new byte[] {1});
 
-    assertThat(cacheOnlyGet.get(FLUSHED_KEY)).isSameAs(DiskSession.MISS);
+    assertThat(cacheOnlyGet.get(FLUSHED_KEY)).isSameAs(DiskReader.MISS);
   }
 
   private void putAndFlush(byte[] key, byte[] value) throws RocksDBException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.Storage;
+import io.kindb.storage.table.UnflushedWrites;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -88,8 +89,8 @@ class GroupBatchesTest {
   }
 
   private GroupBatches createBatches(RocksDB database) {
-    return new GroupBatches(
-        database, new BatchWriter(this::deferWork, database, 512 << 10), 1 << 20);
+    var writer = new MemtableWriter(database, new UnflushedWrites(1 << 10));
+    return new GroupBatches(writer, new BatchWriter(this::deferWork, writer, 512 << 10), 1 << 20);
   }
 
   private Promise<Unit> deferWork(Supplier<Unit> work) {

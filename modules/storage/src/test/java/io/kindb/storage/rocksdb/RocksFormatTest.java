@@ -24,7 +24,7 @@ import org.rocksdb.RocksDBException;
 
 /** A later format must stop the node, whereas corruption makes it discard its store. */
 class RocksFormatTest {
-  private static final long MEMORY_BYTES = 64 << 20;
+  private static final StorageMemory MEMORY = new StorageMemory(64 << 20, 8 << 20);
 
   /** A table file ends with its format version and an 8-byte magic number. */
   private static final int VERSION_OFFSET_FROM_END = 12;
@@ -34,7 +34,7 @@ class RocksFormatTest {
   @BeforeEach
   void writeTable() throws RocksDBException {
     openStore();
-    try (var configuration = new RocksConfiguration(MEMORY_BYTES, 2);
+    try (var configuration = new RocksConfiguration(MEMORY, 2);
         RocksDB database = RocksDB.open(configuration.getOptions(), directory.toString());
         var options = new FlushOptions().setWaitForFlush(true)) {
       database.put(new byte[32], new byte[] {1});
@@ -96,7 +96,7 @@ class RocksFormatTest {
   }
 
   private void openStore() {
-    RocksStorage.open(directory, MEMORY_BYTES, 1).close();
+    RocksStorage.open(directory, MEMORY, 1).close();
   }
 
   private Path findFile(String glob) throws IOException {

@@ -21,7 +21,7 @@ class WriteBacklogTest {
   @Test
   void isExcessiveBeforeRocksDbStallsWrites(@TempDir Path directory) throws RocksDBException {
     RocksDB.loadLibrary();
-    try (var configuration = new RocksConfiguration(64 << 20, 2);
+    try (var configuration = new RocksConfiguration(new StorageMemory(64 << 20, 8 << 20), 2);
         var database = RocksDB.open(configuration.getOptions(), directory.toString());
         var flushOptions = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
       database.pauseBackgroundWork();
@@ -41,7 +41,7 @@ class WriteBacklogTest {
   @Test
   void writeIsNeverStalledWhileFlushesAreStopped(@TempDir Path directory) throws RocksDBException {
     RocksDB.loadLibrary();
-    try (var configuration = new RocksConfiguration(64 << 20, 2);
+    try (var configuration = new RocksConfiguration(new StorageMemory(64 << 20, 8 << 20), 2);
         var database = RocksDB.open(configuration.getOptions(), directory.toString());
         var writeOptions = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
         var flushOptions = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
@@ -63,7 +63,7 @@ class WriteBacklogTest {
   void failsOnlyForACurrentBackgroundError(@TempDir Path directory) throws Exception {
     RocksDB.loadLibrary();
     try (var fileManager = new SstFileManager(Env.getDefault());
-        var configuration = new RocksConfiguration(64 << 20, 2);
+        var configuration = new RocksConfiguration(new StorageMemory(64 << 20, 8 << 20), 2);
         var database =
             RocksDB.open(
                 configuration.getOptions().setCreateIfMissing(true).setSstFileManager(fileManager),
