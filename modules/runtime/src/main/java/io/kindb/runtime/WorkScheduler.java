@@ -38,6 +38,7 @@ public final class WorkScheduler {
 
   private final LongReadQueue longReads;
   private boolean sliceScheduled;
+  private boolean isRunningBackgroundTask;
   private boolean foregroundSeen;
   private long idleAtMillis = Long.MIN_VALUE;
 
@@ -95,6 +96,11 @@ public final class WorkScheduler {
     return nowMillis < idleAtMillis;
   }
 
+  /** Returns whether the caller is within a task that is not {@link WorkClass#FOREGROUND}. */
+  public boolean isRunningBackgroundTask() {
+    return isRunningBackgroundTask;
+  }
+
   private WorkQueue<Task> getQueue(WorkClass workClass) {
     return queuesByOrdinal.get(workClass.ordinal());
   }
@@ -102,7 +108,9 @@ public final class WorkScheduler {
   private void runSlice() {
     long endNanos = loop.getMonotonicNanos() + SLICE_NANOS;
     do {
+      isRunningBackgroundTask = foregroundQueue.isEmpty();
       costListener.accept(removeNextTask().run());
+      isRunningBackgroundTask = false;
       sliceScheduled = !foregroundQueue.isEmpty() || !backgroundQueues.isEmpty();
     } while (sliceScheduled && loop.getMonotonicNanos() < endNanos);
     if (sliceScheduled) {

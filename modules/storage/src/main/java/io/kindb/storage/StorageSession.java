@@ -10,12 +10,24 @@ import java.util.function.Function;
  * writes. Its own {@link #get} and {@link #scan} block the loop if they need the disk.
  */
 public interface StorageSession extends StorageReader, StorageWriter {
-  /** Returns a reader for one evaluation and its repetitions. */
+  /**
+   * Returns a reader for one evaluation and its repetitions. If a background task of the {@link
+   * io.kindb.runtime.WorkScheduler} opens it, its loads yield to those of clients.
+   */
   NonBlockingReader openReader();
 
-  /** Repeats {@code evaluation}, which has no side effects, until it has had no miss. */
+  /**
+   * As {@link #openReader}, for work that has begun elsewhere, such as a commit that holds locks.
+   * Its loads precede those of new reads, so an overload does not make it overdue.
+   */
+  NonBlockingReader openUrgentReader();
+
+  /**
+   * Repeats {@code evaluation}, which has no side effects, until it has had no miss. Its loads are
+   * {@linkplain #openUrgentReader urgent}.
+   */
   default <T> Promise<T> readWithoutBlocking(Function<NonBlockingReader, T> evaluation) {
-    return repeatEvaluation(openReader(), evaluation);
+    return repeatEvaluation(openUrgentReader(), evaluation);
   }
 
   /**

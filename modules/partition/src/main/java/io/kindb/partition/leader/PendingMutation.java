@@ -89,7 +89,7 @@ public final class PendingMutation {
     this.memoryClass = memoryClass;
     this.leadership = leadership;
     this.owner = owner;
-    reader = leadership.storage.openReader();
+    reader = leadership.storage.openUrgentReader();
     this.mutation = mutation;
   }
 

@@ -102,7 +102,8 @@ class SlowReadsTest {
     IntStream.range(0, NODE_COUNT)
         .forEach(index -> cluster.getMachine(index).setDiskReadCostMicros(2 * READ_COST_MICROS));
 
-    assertThat(traffic.run(1, 3_000).computeMixPercentile(50)).isGreaterThan(200);
+    assertThat(traffic.run(1, 3_000).computePercentile(TrackerRequest.READ_BY_KEY, 50))
+        .isGreaterThan(200);
     assertThat(fetchNodeStatuses())
         .allMatch(node -> node.leaderCount() == LEADERS_PER_NODE && node.problems().isEmpty());
   }

@@ -1,5 +1,7 @@
 package io.kindb.storage.memory;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.WorkClass;
@@ -15,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scans newly cached groups in the background while the tier has room. A group that has been
@@ -121,14 +124,16 @@ final class GroupPreloader {
     while (runningCursors.size() < MAX_RUNNING_COUNT && !waitingGroupIds.isEmpty()) {
       var cursor = new Cursor(waitingGroupIds.removeFirstInt());
       runningCursors.put(cursor.groupId, cursor);
-      submitSlice(cursor, readerFactory.get());
+      submitSlice(cursor, null);
     }
   }
 
-  private void submitSlice(Cursor cursor, NonBlockingReader reader) {
+  /** A new reader is opened by the task, and so belongs to background work. */
+  private void submitSlice(Cursor cursor, @Nullable NonBlockingReader reader) {
     loop.getScheduler()
         .submitTask(
-            WorkPriority.createFifo(WorkClass.BACKFILL, loop), () -> scanSlice(cursor, reader));
+            WorkPriority.createFifo(WorkClass.BACKFILL, loop),
+            () -> scanSlice(cursor, requireNonNullElseGet(reader, readerFactory)));
   }
 
   private int scanSlice(Cursor cursor, NonBlockingReader reader) {
@@ -152,10 +157,9 @@ final class GroupPreloader {
     } else if (!cursor.isSliceFull()) {
       endScan(cursor.groupId);
     } else if (loop.getScheduler().isServingClients()) {
-      loop.schedule(
-          PAUSE_MILLIS * runningCursors.size(), () -> submitSlice(cursor, readerFactory.get()));
+      loop.schedule(PAUSE_MILLIS * runningCursors.size(), () -> submitSlice(cursor, null));
     } else {
-      submitSlice(cursor, readerFactory.get());
+      submitSlice(cursor, null);
     }
     return 1 + cursor.pairCount / PAIRS_PER_COST;
   }

@@ -10,17 +10,18 @@ import io.kindb.storage.DiskSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Runs one event loop's reads from the disk on a bounded number of worker threads, which leaves
- * workers for the log. Evaluations take turns, so a single row does not wait for a large batch.
+ * workers for the log. Evaluations take turns, so a single row does not wait for a large one, and
+ * small urgent evaluations precede all others.
  *
  * <p>Waking a worker costs more than a read from the disk. So the loads of a turn share one worker,
  * which starts all their reads before it waits for any.
  */
 final class LoadQueue {
-  private static final int MAX_BATCH_SIZE = 32;
-  private static final int AVERAGED_BATCH_COUNT = 8;
+  static final int MAX_BATCH_SIZE = 32;
 
   // The results that one evaluation retains from one round of loads.
   private static final long RETAINED_BYTES_PER_LOAD = 512;
@@ -38,6 +39,11 @@ final class LoadQueue {
       this.loads = loads;
     }
 
+    /** Its keys are usually in order, so consecutive loads share blocks, and get one worker. */
+    boolean isLarge() {
+      return loads.size() >= MAX_BATCH_SIZE;
+    }
+
     boolean exceedsRetainedBytes() {
       return sizeBytes
           > Math.clamp(
@@ -51,25 +57,32 @@ final class LoadQueue {
   private final DiskSession store;
   private final WriteStamps writes;
   private final int maxRunningCount;
-  private final int runLength;
+  private final LoadWindow window;
+  private final LongSupplier targetNanos;
+  private final ArrayDeque<Request> urgentRequests = new ArrayDeque<>();
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
   private boolean isStartScheduled;
   private int runningCount;
   private long loadCount;
 
-  /** A batch's time for each load, including the waits for a worker, for a CPU and for the loop. */
-  private long meanElapsedNanos;
-
   /**
-   * @param runLength how many consecutive loads of a request go to one worker
+   * @param maxRunningCount how many workers it may use at once
+   * @param minLoadCount how many loads it may run at once however long they take
+   * @param targetNanos the time that a batch should take
    */
   LoadQueue(
-      EventLoop loop, DiskSession store, WriteStamps writes, int maxRunningCount, int runLength) {
-    this.runLength = runLength;
+      EventLoop loop,
+      DiskSession store,
+      WriteStamps writes,
+      int maxRunningCount,
+      int minLoadCount,
+      LongSupplier targetNanos) {
     this.loop = loop;
     this.store = store;
     this.writes = writes;
     this.maxRunningCount = maxRunningCount;
+    this.targetNanos = targetNanos;
+    window = new LoadWindow(minLoadCount, maxRunningCount * MAX_BATCH_SIZE);
   }
 
   long getLoadCount() {
@@ -78,14 +91,14 @@ final class LoadQueue {
 
   /** Returns the time for which a new request would wait for the start of its first load. */
   long estimateDelayNanos() {
-    return waitingRequests.size() * meanElapsedNanos / maxRunningCount;
+    return (urgentRequests.size() + waitingRequests.size()) * window.getMeanIntervalNanos();
   }
 
   /** Completes when all {@code loads} have their results, or were cancelled and removed. */
-  Promise<Unit> runLoads(List<Load> loads) {
+  Promise<Unit> runLoads(List<Load> loads, boolean isUrgent) {
     checkInvariant(!loads.isEmpty(), "an evaluation on loopIndex=%d had no miss", loop.getIndex());
     var request = new Request(loads);
-    waitingRequests.add(request);
+    (isUrgent && !request.isLarge() ? urgentRequests : waitingRequests).add(request);
     if (!isStartScheduled) {
       isStartScheduled = true;
       loop.executeAtEndOfIteration(
@@ -102,6 +115,7 @@ final class LoadQueue {
    * then repeated, and finds that the leadership has ended, or misses again.
    */
   void cancelLoads(int groupId) {
+    urgentRequests.removeIf(request -> tryCancelRequest(request, groupId));
     waitingRequests.removeIf(request -> tryCancelRequest(request, groupId));
   }
 
@@ -118,35 +132,52 @@ final class LoadQueue {
   }
 
   private void startBatches() {
-    while (runningCount < maxRunningCount && !waitingRequests.isEmpty()) {
-      var batch = new ArrayList<StartedLoad>();
-      int maxWideScanCount = Math.ceilDiv(waitingRequests.size(), maxRunningCount);
-      do {
-        startNextLoads(batch);
-      } while (canExtendBatch(batch, maxWideScanCount));
+    while (runningCount < maxRunningCount && window.getFreeCount() > 0 && !getQueue().isEmpty()) {
+      List<StartedLoad> batch = takeBatch();
       runningCount++;
+      int concurrentCount = window.startBatch(batch.size());
       DiskSession.Loader loader = store.getLoader();
       long startNanos = loop.getMonotonicNanos();
-      loop.executeBlocking(() -> readBatch(batch, loader))
-          .onValue(_ -> finishBatch(batch, startNanos));
+      loop.executeBlocking(
+              () -> {
+                loader.runReads(reader -> readResults(batch, reader));
+                return loop.getMonotonicNanos() - startNanos;
+              })
+          .onValue(durationNanos -> finishBatch(batch, concurrentCount, durationNanos));
     }
   }
 
-  /**
-   * A wide scan reads its blocks one after another. So such scans are divided among the workers, up
-   * to {@code maxWideScanCount} for each, and share none with the loads of other evaluations.
-   */
-  private boolean canExtendBatch(List<StartedLoad> batch, int maxWideScanCount) {
-    Request next = waitingRequests.peek();
-    boolean isWide = batch.getLast().load.isWideScan();
-    return next != null
-        && batch.size() < (isWide ? Math.min(maxWideScanCount, MAX_BATCH_SIZE) : MAX_BATCH_SIZE)
-        && next.loads.get(next.startedCount).isWideScan() == isWide;
+  private ArrayDeque<Request> getQueue() {
+    return urgentRequests.isEmpty() ? waitingRequests : urgentRequests;
   }
 
-  private void startNextLoads(List<StartedLoad> batch) {
-    Request request = waitingRequests.remove();
-    int endIndex = Math.min(request.loads.size(), request.startedCount + runLength);
+  /**
+   * A wide scan reads its blocks one after another. So such scans are divided among the workers,
+   * and share none with the loads of other evaluations.
+   */
+  private List<StartedLoad> takeBatch() {
+    boolean isWide = isNextLoadWide();
+    int maxSize =
+        Math.min(
+            Math.min(window.getFreeCount(), MAX_BATCH_SIZE),
+            isWide ? Math.ceilDiv(getQueue().size(), maxRunningCount) : MAX_BATCH_SIZE);
+    var batch = new ArrayList<StartedLoad>();
+    do {
+      startNextLoads(batch, maxSize - batch.size());
+    } while (batch.size() < maxSize && !getQueue().isEmpty() && isNextLoadWide() == isWide);
+    return batch;
+  }
+
+  private boolean isNextLoadWide() {
+    Request next = getQueue().element();
+    return next.loads.get(next.startedCount).isWideScan();
+  }
+
+  private void startNextLoads(List<StartedLoad> batch, int maxCount) {
+    ArrayDeque<Request> queue = getQueue();
+    Request request = queue.remove();
+    int endIndex =
+        Math.min(request.loads.size(), request.startedCount + (request.isLarge() ? maxCount : 1));
     while (request.startedCount < endIndex) {
       Load load = request.loads.get(request.startedCount++);
       loadCount++;
@@ -155,14 +186,8 @@ final class LoadQueue {
       batch.add(new StartedLoad(request, load));
     }
     if (endIndex < request.loads.size()) {
-      waitingRequests.add(request);
+      queue.add(request);
     }
-  }
-
-  /** Runs on a worker thread. */
-  private static Unit readBatch(List<StartedLoad> batch, DiskSession.Loader loader) {
-    loader.runReads(reader -> readResults(batch, reader));
-    return Unit.VALUE;
   }
 
   /** The first pass starts the reads from the disk, so the second waits for all of them at once. */
@@ -176,9 +201,8 @@ final class LoadQueue {
     missedLoads.forEach(load -> load.readResult(reader, /* mayBlock= */ true));
   }
 
-  private void finishBatch(List<StartedLoad> batch, long startNanos) {
-    long elapsedNanos = loop.getMonotonicNanos() - startNanos;
-    meanElapsedNanos += (elapsedNanos / batch.size() - meanElapsedNanos) / AVERAGED_BATCH_COUNT;
+  private void finishBatch(List<StartedLoad> batch, int concurrentCount, long durationNanos) {
+    window.finishBatch(batch.size(), concurrentCount, durationNanos, targetNanos.getAsLong());
     runningCount--;
     startBatches();
     for (StartedLoad started : batch) {

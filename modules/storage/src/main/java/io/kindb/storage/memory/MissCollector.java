@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class MissCollector implements NonBlockingReader, StoreAccess {
 
   private final TieredSession session;
+  private final boolean isUrgent;
+  private final boolean isBackground;
   private @Nullable List<Load> misses;
   private @Nullable Long2ObjectMap<Load> loadsByHash;
 
@@ -30,8 +32,10 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
   /** The end of the {@link SlicedWrites} that a scan has missed for. */
   private @Nullable Promise<Unit> writesWait;
 
-  MissCollector(TieredSession session) {
+  MissCollector(TieredSession session, boolean isUrgent) {
     this.session = session;
+    this.isUrgent = isUrgent;
+    isBackground = session.isRunningBackgroundTask();
   }
 
   @Override
@@ -76,7 +80,8 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
     if (wait != null && loads.isEmpty()) {
       return wait.then(_ -> session.awaitNextIteration());
     }
-    Promise<Unit> loaded = session.runLoads(loads).andFinally(() -> recordLoads(loads));
+    Promise<Unit> loaded =
+        session.runLoads(loads, isBackground, isUrgent).andFinally(() -> recordLoads(loads));
     return wait == null ? loaded : loaded.then(_ -> wait);
   }
 

@@ -32,11 +32,14 @@ public final class TieredSession implements StorageSession {
   /** A leader that steps aside while its node is degraded usually returns within this time. */
   private static final long RETENTION_MILLIS = 30_000;
 
-  /**
-   * An evaluation with this many misses is bulk work, such as a batch of cascade steps. Its keys
-   * are usually in order, so consecutive loads share blocks, and one worker takes this many.
-   */
-  private static final int BULK_RUN_LENGTH = 32;
+  /** The time that a batch of loads should take. A commit waits about this long behind reads. */
+  private static final long LOAD_TARGET_NANOS = 10_000_000;
+
+  /** As {@link #LOAD_TARGET_NANOS} for background work, which delays clients' loads this much. */
+  private static final long BACKGROUND_TARGET_NANOS = 3_000_000;
+
+  /** As {@link #BACKGROUND_TARGET_NANOS}, while the loop serves no client. */
+  private static final long IDLE_TARGET_NANOS = 40_000_000;
 
   private record BlockingAccess(DiskSession store) implements StoreAccess {
     @Override
@@ -73,7 +76,7 @@ public final class TieredSession implements StorageSession {
 
   private final EventLoop loop;
   private final LoadQueue loadQueue;
-  private final LoadQueue bulkLoadQueue;
+  private final LoadQueue backgroundLoadQueue;
   private final StoreAccess blockingAccess;
   private final PagePool pool;
   private final AdmissionFilter admissionFilter;
@@ -88,8 +91,8 @@ public final class TieredSession implements StorageSession {
 
   /**
    * @param capacityBytes the size of the tier, which it takes from {@code allocator} as it fills
-   * @param maxLoadCount how many worker threads may read from the disk at once for small
-   *     evaluations. Large ones have two thirds as many of their own
+   * @param maxLoadCount how many worker threads may read from the disk at once for clients.
+   *     Background work has two thirds as many of its own
    */
   public TieredSession(
       EventLoop loop,
@@ -103,9 +106,19 @@ public final class TieredSession implements StorageSession {
     admissionFilter = new AdmissionFilter(capacityBytes);
     blockingAccess = new BlockingAccess(store);
     writes = new WriteStamps(capacityBytes);
-    loadQueue = new LoadQueue(loop, store, writes, maxLoadCount, /* runLength= */ 1);
-    bulkLoadQueue =
-        new LoadQueue(loop, store, writes, Math.ceilDiv(2 * maxLoadCount, 3), BULK_RUN_LENGTH);
+    loadQueue =
+        new LoadQueue(loop, store, writes, maxLoadCount, maxLoadCount, () -> LOAD_TARGET_NANOS);
+    backgroundLoadQueue =
+        new LoadQueue(
+            loop,
+            store,
+            writes,
+            Math.ceilDiv(2 * maxLoadCount, 3),
+            LoadQueue.MAX_BATCH_SIZE,
+            () ->
+                loop.getScheduler().isServingClients()
+                    ? BACKGROUND_TARGET_NANOS
+                    : IDLE_TARGET_NANOS);
     preloader = new GroupPreloader(loop, store, pool, this::openReader);
   }
 
@@ -125,7 +138,7 @@ public final class TieredSession implements StorageSession {
   @Override
   public void releaseGroup(int groupId) {
     loadQueue.cancelLoads(groupId);
-    bulkLoadQueue.cancelLoads(groupId);
+    backgroundLoadQueue.cancelLoads(groupId);
     cancelEviction(groupId);
     evictionsByGroupId.put(groupId, loop.schedule(RETENTION_MILLIS, () -> evictGroup(groupId)));
   }
@@ -137,13 +150,18 @@ public final class TieredSession implements StorageSession {
         pool.getCapacityBytes(),
         readCount - missCount,
         missCount,
-        loadQueue.getLoadCount() + bulkLoadQueue.getLoadCount(),
+        loadQueue.getLoadCount() + backgroundLoadQueue.getLoadCount(),
         loadQueue.estimateDelayNanos());
   }
 
   @Override
   public NonBlockingReader openReader() {
-    return new MissCollector(this);
+    return new MissCollector(this, /* isUrgent= */ false);
+  }
+
+  @Override
+  public NonBlockingReader openUrgentReader() {
+    return new MissCollector(this, /* isUrgent= */ true);
   }
 
   @Override
@@ -273,9 +291,13 @@ public final class TieredSession implements StorageSession {
     return Slices.awaitNextIteration(loop);
   }
 
+  boolean isRunningBackgroundTask() {
+    return loop.getScheduler().isRunningBackgroundTask();
+  }
+
   /** Completes when all {@code loads} have their results. */
-  Promise<Unit> runLoads(List<Load> loads) {
-    return (loads.size() >= BULK_RUN_LENGTH ? bulkLoadQueue : loadQueue).runLoads(loads);
+  Promise<Unit> runLoads(List<Load> loads, boolean isBackground, boolean isUrgent) {
+    return (isBackground ? backgroundLoadQueue : loadQueue).runLoads(loads, isUrgent);
   }
 
   /**
