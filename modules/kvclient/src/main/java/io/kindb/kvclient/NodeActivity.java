@@ -7,6 +7,9 @@ final class NodeActivity {
   long lastResponseMillis = Long.MIN_VALUE;
   long nextPingMillis = Long.MIN_VALUE;
 
+  /** The last answer to a read by key that came too late for a batch. */
+  long lastLateAnswerMillis = Long.MIN_VALUE;
+
   /** The last ping that the {@link PingLimiter} has counted. */
   long lastPingMillis = Long.MIN_VALUE;
 

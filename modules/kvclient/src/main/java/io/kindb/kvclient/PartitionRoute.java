@@ -195,6 +195,26 @@ final class PartitionRoute {
     return deliveries.getSize();
   }
 
+  /**
+   * Counts the clients' reads and commits that a working leader has had since {@code maxMillis}.
+   */
+  int countQueuedRequests(long maxMillis) {
+    if (leaderMissing || leaderActivity.silent) {
+      return 0;
+    }
+    int count = 0;
+    for (Delivery delivery = deliveries.findFirst(); delivery != null; delivery = delivery.next) {
+      PartitionRequest<?> request = delivery.envelope.request();
+      if (delivery.startMillis <= maxMillis
+          && delivery.envelope.workClass() == WorkClass.FOREGROUND
+          && (request instanceof PartitionRequest.Read<?>
+              || request instanceof PartitionRequest.Prepare)) {
+        count++;
+      }
+    }
+    return count;
+  }
+
   Promise<PartitionResponse> send(
       PartitionRequest<?> request, long deadlineMillis, WorkClass workClass) {
     var delivery =
@@ -321,6 +341,12 @@ final class PartitionRoute {
       pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
       expectsRedirect &= nodeId != leaderNodeId;
       activities.apply(nodeId).recordLeadership();
+      if (delivery.envelope.request() instanceof PartitionRequest.GetRows) {
+        long nowMillis = loop.getMonotonicMillis();
+        if (nowMillis - delivery.callMillis >= ReadBatcher.MIN_CALL_TIMEOUT_MILLIS) {
+          activities.apply(nodeId).lastLateAnswerMillis = nowMillis;
+        }
+      }
       removeDelivery(delivery);
       delivery.result.complete(response);
     } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {

@@ -46,6 +46,7 @@ public final class PartitionRouter {
   public static final int MAX_FOREGROUND_REQUEST_COUNT = 64;
 
   private static final long BATCH_TIMEOUT_MILLIS = 1_000;
+  private static final long MIN_QUEUED_MILLIS = 20;
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
 
@@ -103,6 +104,15 @@ public final class PartitionRouter {
   /** Returns how many requests have been sent. */
   public long getRequestCount() {
     return requestCount;
+  }
+
+  /**
+   * Counts the clients' reads and commits that are queued at working leaders, usually for their
+   * disks. Waits for a row lock or a cascade use other requests.
+   */
+  public int countQueuedRequests() {
+    long maxCallMillis = loop.getMonotonicMillis() - MIN_QUEUED_MILLIS;
+    return activeRoutes.stream().mapToInt(route -> route.countQueuedRequests(maxCallMillis)).sum();
   }
 
   /** Sends {@code request} with the default timeout. */

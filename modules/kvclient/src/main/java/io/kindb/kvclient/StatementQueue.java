@@ -6,6 +6,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -13,15 +14,26 @@ import java.util.function.Supplier;
  * where it holds no locks and lengthens no queue that cascades and replication share.
  *
  * <p>A statement counts towards the limit for at most two periods, so those that wait for a lock, a
- * cascade or an election cannot block the others. A burst is queued and served. Only a queue that
- * has not been empty for {@link #OVERLOAD_MILLIS} refuses statements. See
- * journal/design/overload.md.
+ * cascade or an election cannot block the others. But while the requests that are queued at leaders
+ * number a quarter of the limit, further statements would only lengthen the leaders' queues. Then
+ * all keep counting, and the limit falls to what has recently finished in {@link
+ * #BACKLOG_PERIOD_COUNT} periods.
+ *
+ * <p>A burst is queued and served. Only a queue that has not been empty for {@link
+ * #OVERLOAD_MILLIS} refuses statements. See journal/design/overload.md.
  */
 public final class StatementQueue {
   static final int MAX_RUNNING_COUNT = 256;
   static final long PERIOD_MILLIS = 100;
   static final long OVERLOAD_MILLIS = 5_000;
   static final long MAX_OVERLOAD_WAIT_MILLIS = 50;
+
+  private static final int MIN_RUNNING_COUNT = 32;
+
+  /** Keeps a request's delay well below the timeout after which it is sent again. */
+  private static final int BACKLOG_PERIOD_COUNT = 5;
+
+  private static final int AVERAGED_PERIOD_COUNT = 10;
 
   private record Waiter(Promise<Unit> admission, long arrivalMillis) {}
 
@@ -31,14 +43,19 @@ public final class StatementQueue {
   }
 
   private final EventLoop loop;
+  private final IntSupplier queuedRequestCounter;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private Period currentPeriod = new Period();
   private Period previousPeriod = new Period();
   private boolean isPeriodEndScheduled;
   private boolean isAdmissionScheduled;
   private long lastEmptyMillis;
+  private int runningLimit = MAX_RUNNING_COUNT;
+  private int finishedCount;
+  private double meanFinishedCount;
 
-  public StatementQueue(EventLoop loop) {
+  public StatementQueue(EventLoop loop, IntSupplier queuedRequestCounter) {
+    this.queuedRequestCounter = queuedRequestCounter;
     this.loop = loop;
   }
 
@@ -60,7 +77,7 @@ public final class StatementQueue {
   }
 
   private boolean hasCapacity() {
-    return currentPeriod.runningCount + previousPeriod.runningCount < MAX_RUNNING_COUNT;
+    return currentPeriod.runningCount + previousPeriod.runningCount < runningLimit;
   }
 
   private <T> Promise<T> startStatement(Supplier<Promise<T>> statement) {
@@ -71,6 +88,7 @@ public final class StatementQueue {
     result.onComplete(
         (_, _) -> {
           period.runningCount--;
+          finishedCount++;
           scheduleAdmission();
         });
     return result;
@@ -85,9 +103,21 @@ public final class StatementQueue {
 
   private void endPeriod() {
     isPeriodEndScheduled = false;
-    previousPeriod = currentPeriod;
-    currentPeriod = new Period();
-    if (previousPeriod.runningCount > 0) {
+    meanFinishedCount += (finishedCount - meanFinishedCount) / AVERAGED_PERIOD_COUNT;
+    finishedCount = 0;
+    if (4 * queuedRequestCounter.getAsInt() >= runningLimit) {
+      runningLimit =
+          Math.clamp(
+              Math.round(BACKLOG_PERIOD_COUNT * meanFinishedCount),
+              MIN_RUNNING_COUNT,
+              MAX_RUNNING_COUNT);
+    } else {
+      runningLimit = Math.min(2 * runningLimit, MAX_RUNNING_COUNT);
+      previousPeriod = currentPeriod;
+      currentPeriod = new Period();
+    }
+    if (currentPeriod.runningCount + previousPeriod.runningCount > 0
+        || runningLimit < MAX_RUNNING_COUNT) {
       schedulePeriodEnd();
     }
     scheduleAdmission();

@@ -22,7 +22,8 @@ final class StatementQueueTest {
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addNode(1).start().getEventLoop(0);
-  private final StatementQueue queue = new StatementQueue(loop);
+  private int queuedRequestCount;
+  private final StatementQueue queue = new StatementQueue(loop, () -> queuedRequestCount);
   private final List<Long> waitTimesMillis = new ArrayList<>();
   private final List<SqlState> errors = new ArrayList<>();
 
@@ -42,6 +43,22 @@ final class StatementQueueTest {
     }
     submitStatements(1);
     simulation.runFor(5 * PERIOD_MILLIS);
+    assertThat(waitTimesMillis).hasSize(1);
+  }
+
+  @Test
+  void statementsKeepCountingWhileLeadersHaveABacklog() {
+    queuedRequestCount = MAX_RUNNING_COUNT;
+    for (int index = 0; index < MAX_RUNNING_COUNT; index++) {
+      queue.executeStatement(Promise<Unit>::new);
+    }
+    submitStatements(1);
+    simulation.runFor(20 * PERIOD_MILLIS);
+    assertThat(waitTimesMillis).isEmpty();
+
+    queuedRequestCount = 0;
+    simulation.runFor(3 * PERIOD_MILLIS);
+
     assertThat(waitTimesMillis).hasSize(1);
   }
 

@@ -19,7 +19,7 @@ public record LoopResources(
         gateway,
         node,
         new ChainMonitor(gateway, node.createErrors(ZoneOffset.UTC)),
-        new StatementQueue(gateway.loop()),
+        new StatementQueue(gateway.loop(), gateway.router()::countQueuedRequests),
         new OpenBlocks(gateway.loop()),
         new TreeDeletePolicy());
   }
