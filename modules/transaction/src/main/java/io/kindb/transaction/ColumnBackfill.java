@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An UPDATE that assigns only columns which its own block has added. No other session can see those
  * columns, and every rollback that undoes the UPDATE drops them. So the values go to the stored
- * rows at once, in small transactions, and the block neither buffers nor locks those rows.
+ * rows at once, in small transactions, and the block, which has locked the table, does not buffer
+ * those rows.
  */
 public interface ColumnBackfill {
   /** How many rows to pass at a time, if there are that many. */

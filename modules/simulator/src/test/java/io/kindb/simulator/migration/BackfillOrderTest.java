@@ -184,6 +184,16 @@ class BackfillOrderTest extends TwoClientTestBase {
   }
 
   @Test
+  void insertFiresATriggerThatFollowsTheBackfill() {
+    client.query(
+        "CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.first := -1; RETURN NEW; END'");
+    assertWriteFollowsTheBlock(
+        BACKFILL,
+        INSERT,
+        "CREATE TRIGGER fill BEFORE INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION fill()");
+  }
+
+  @Test
   void backfillWithReturningSucceedsBesideAWrite() {
     assertWriteFollowsTheBlock(
         BEGIN + "UPDATE tasks SET first = points RETURNING first",

@@ -35,7 +35,6 @@ public final class StatementExecution {
   private List<Operator> subplans = List.of();
   private final Frame rootFrame;
   private SessionInputs inputs;
-  private @Nullable Schema catalogSchema;
   private @Nullable Boolean readsOwnSequenceValues;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable SpillFile spillFile;
@@ -77,14 +76,9 @@ public final class StatementExecution {
     this.inputs = inputs;
   }
 
-  /** Makes system relations and name lookups read {@code schema} instead of the attempt's. */
-  public void setCatalogSchema(Schema schema) {
-    catalogSchema = schema;
-  }
-
   Schema getCatalogSchema() {
     checkRunning();
-    return catalogSchema != null ? catalogSchema : invocation.rows().getSchema();
+    return invocation.rows().getSchema();
   }
 
   /** Makes {@code operator} lock no more rows than {@code demand} allows. */

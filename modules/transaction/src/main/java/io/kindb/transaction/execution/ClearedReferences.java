@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * since a framework may clear the references itself before it deletes.
  */
 final class ClearedReferences {
-  /** {@code isCommitted} is whether the row had the reference before the transaction. */
-  record Match(NulledReference reference, boolean isCommitted) {}
 
   private record Parent(Row row, ParentState state) {}
 
@@ -58,11 +56,11 @@ final class ClearedReferences {
   }
 
   /** Returns the references that {@code versions} had and their successor {@code row} lacks. */
-  List<Match> listMatches(int tableId, Row row, List<RowHistory.Version> versions) {
-    var matches = new ArrayList<Match>(0);
+  List<NulledReference> listMatches(int tableId, Row row, List<RowHistory.Version> versions) {
+    var matches = new ArrayList<NulledReference>(0);
     for (ForeignKeyHistory.Entry key :
         keysByTableId.computeIfAbsent(tableId, _ -> history.listKeys(schema, tableId))) {
-      Match match = findMatch(key, row, versions);
+      NulledReference match = findMatch(key, row, versions);
       if (match != null && matches.stream().noneMatch(earlier -> covers(earlier, match))) {
         matches.removeIf(earlier -> covers(match, earlier));
         matches.add(match);
@@ -116,7 +114,7 @@ final class ClearedReferences {
   }
 
   /** The committed reference has precedence over one that the transaction has assigned. */
-  private @Nullable Match findMatch(
+  private @Nullable NulledReference findMatch(
       ForeignKeyHistory.Entry key, Row row, List<RowHistory.Version> versions) {
     List<Integer> columnIds = key.foreignKey().childColumnIds();
     if (!hasColumns(row, columnIds) || hasReference(row, columnIds)) {
@@ -141,9 +139,7 @@ final class ClearedReferences {
     // A reference that began and ended in the transaction, like its parent, is no loss.
     return state == null || (state == ParentState.NOT_RETAINED && !hadReference)
         ? null
-        : new Match(
-            NulledReference.create(key.child(), key.foreignKey(), version.row(), row, state),
-            version.isCommitted());
+        : NulledReference.create(key.child(), key.foreignKey(), version.row(), row, state);
   }
 
   /** Returns null if the delete cannot remove the parent of {@code child}. */
@@ -191,17 +187,17 @@ final class ClearedReferences {
   }
 
   /** Several foreign keys may have the same columns, which need only one record. */
-  private static boolean covers(Match first, Match second) {
-    var firstParent = requireNonNull(first.reference.parent());
-    var secondParent = requireNonNull(second.reference.parent());
+  private static boolean covers(NulledReference first, NulledReference second) {
+    var firstParent = requireNonNull(first.parent());
+    var secondParent = requireNonNull(second.parent());
     return listColumnIds(first).equals(listColumnIds(second))
         && (firstParent.state() == ParentState.DELETED
             || (firstParent.tableId() == secondParent.tableId()
                 && firstParent.columnIds().equals(secondParent.columnIds())));
   }
 
-  private static List<Integer> listColumnIds(Match match) {
-    return match.reference.columns().stream().map(NulledColumn::columnId).sorted().toList();
+  private static List<Integer> listColumnIds(NulledReference match) {
+    return match.columns().stream().map(NulledColumn::columnId).sorted().toList();
   }
 
   /** A rollback to a savepoint removes the columns that were added after it. */

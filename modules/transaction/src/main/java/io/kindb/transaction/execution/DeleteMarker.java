@@ -183,10 +183,11 @@ final class DeleteMarker {
       Set<Integer> cascadedTableIds) {
     Row row = requireNonNull(change.row());
     TableSchema table = schema.findTable(change.tableId());
-    for (ClearedReferences.Match match : references.listMatches(change.tableId(), row, versions)) {
+    for (DeletePage.NulledReference reference :
+        references.listMatches(change.tableId(), row, versions)) {
       (table == null ? requireNonNull(firstIntent) : getIntent(row.key()))
           .references()
-          .add(match.reference());
+          .add(reference);
     }
     if (table == null) {
       return;

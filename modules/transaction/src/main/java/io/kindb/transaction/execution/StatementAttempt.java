@@ -238,10 +238,6 @@ final class StatementAttempt implements RowAccess {
     return (writes == null || writes.hasOnlyInserts()) && !keys.isVersionConfirmed();
   }
 
-  boolean hasWrites() {
-    return writes != null;
-  }
-
   boolean writesTable(TableSchema table) {
     return writes != null
         && (writes.concernsTables(Set.of(table.getId())) || writes.mayCascadeInto(table.getId()));

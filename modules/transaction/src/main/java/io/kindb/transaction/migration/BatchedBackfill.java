@@ -48,8 +48,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link ColumnBackfill} in batches. Each batch is a transaction of its own under the
- * published catalog, like any other writer's. It changes the assigned columns of each row's newest
- * version, so the result is that of the UPDATE followed by the concurrent writes.
+ * published catalog, and passes the block's table lock. It changes the assigned columns of each
+ * row's newest version.
  *
  * <p>It declines the rows that the block has written or locked, and those that violate a published
  * constraint, so that the block's own checks decide. A batch that waits too long for a lock is
