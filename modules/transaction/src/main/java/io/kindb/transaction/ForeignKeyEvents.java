@@ -72,6 +72,9 @@ public interface ForeignKeyEvents {
   /** Must follow the {@link #runEvents} of the last write. */
   Promise<Unit> finishEvents();
 
+  /** Returns the failure after which the statement runs again, if it can. */
+  RuntimeException createRestart();
+
   /** Stops the work that runs in the background. */
   void close();
 }

@@ -34,6 +34,13 @@ public interface NestedStatements {
       Set<Integer> tableIds,
       Set<Integer> affectedTableIds);
 
+  /** Buffers the attempt's writes, and yields a mark of the transaction's writes so far. */
+  Promise<Integer> markWrites();
+
+  /** As {@link #executeStatement}, for a query that sees none of the writes after {@code mark}. */
+  <T> Promise<T> executeQuery(
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds, int mark);
+
   /** Must follow the last of the attempt's own writes. */
   ForeignKeyEvents openForeignKeyEvents();
 

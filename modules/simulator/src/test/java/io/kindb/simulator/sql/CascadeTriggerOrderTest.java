@@ -49,6 +49,42 @@ class CascadeTriggerOrderTest {
     assertPostgresResult("DELETE FROM tasks WHERE id = 1", "tasks", "comments");
   }
 
+  @Test
+  void stableTriggerOfAnActionSeesTheWritesBeforeThatAction() {
+    createProjects();
+    execute(
+        """
+        CREATE FUNCTION protect() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN
+          IF EXISTS (SELECT FROM teams) OR (SELECT count(*) FROM projects) < 2 THEN RAISE 'refused'; END IF;
+          RETURN OLD; END $$;
+        CREATE TRIGGER protect BEFORE DELETE ON projects FOR EACH ROW EXECUTE FUNCTION protect();
+        INSERT INTO projects VALUES (3, 1)""");
+    execute("DELETE FROM teams");
+    assertThat(queryValue("SELECT count(*) FROM projects")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO audit SELECT count(*) FROM tasks",
+        "INSERT INTO audit VALUES (count_rows('tasks'))",
+        "BEGIN EXECUTE 'INSERT INTO audit SELECT count(*) FROM ' || 'tasks'; EXCEPTION WHEN OTHERS THEN NULL; END"
+      })
+  void triggerOfTheDeletedRowSeesItsGrandchildren(String body) {
+    createProjects();
+    execute(
+        """
+        CREATE TABLE audit (row_count bigint);
+        CREATE FUNCTION count_rows(name text) RETURNS bigint LANGUAGE plpgsql AS $$
+          DECLARE result bigint; BEGIN EXECUTE 'SELECT count(*) FROM ' || name INTO result; RETURN result; END $$;
+        CREATE FUNCTION audit_team() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO audit VALUES (-1); %s; RETURN NULL; END $$;
+        CREATE TRIGGER audit AFTER DELETE ON teams FOR EACH ROW EXECUTE FUNCTION audit_team()"""
+            .formatted(body));
+    assertPostgresResult("DELETE FROM teams", "audit", "tasks");
+    assertThat(queryValue("SELECT sum(row_count) FROM audit")).isEqualTo("1");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "CASCADE, CASCADE, move_cards BEFORE",

@@ -46,8 +46,8 @@ final class TriggerScript {
     for (String table : tables) {
       statements.add(
           """
-          CREATE TABLE %1$s (id int PRIMARY KEY, u int UNIQUE, a int, b int, v int %2$s, UNIQUE (u, id));
-          CREATE INDEX ON %1$s (a, id); CREATE INDEX ON %1$s (b, id)"""
+          CREATE TABLE %1$s (id int PRIMARY KEY, u int UNIQUE, a int, b int, v int %2$s, UNIQUE (id, u));
+          CREATE INDEX ON %1$s (a, id) WHERE a IS NOT NULL; CREATE INDEX ON %1$s (b, id) WHERE b IS NOT NULL"""
               .formatted(table, pick("", "", "", "CHECK (v < 4)")));
       constraints.addAll(generateKeys(table));
     }
@@ -158,6 +158,13 @@ final class TriggerScript {
           "IF length(%1$s) < 5 THEN PERFORM set_config('test.budget', %1$s || 'x', true); %2$s END IF;"
               .formatted(BUDGET, wrapStatement(generateWrite(values))));
     }
+    boolean isStable = isBefore && !isForStatement && random.nextInt(4) == 0;
+    if (isStable) {
+      body.setLength(0);
+      body.append(
+          "IF TG_OP <> 'DELETE' THEN NEW.v := -length(%1$s); ELSIF length(%1$s) %% 3 = 0 THEN RAISE 'refused'; END IF;"
+              .formatted(describeTable(pickTable())));
+    }
     if (isBefore && !isForStatement && random.nextInt(3) == 0) {
       body.append(
           "IF TG_OP <> 'DELETE' THEN %s; END IF;"
@@ -185,12 +192,13 @@ final class TriggerScript {
             ? ""
             : "WHEN (OLD.id % 2 = 1)";
     return """
-        CREATE FUNCTION f%d() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        CREATE FUNCTION f%d() RETURNS trigger %s LANGUAGE plpgsql AS $$ BEGIN
           IF %s <> '' THEN %s END IF;
           IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW; END $$;
         CREATE %s TRIGGER "%s%d" %s %s ON %s %s %s FOR EACH %s %s EXECUTE FUNCTION f%d()"""
         .formatted(
             index,
+            isStable ? "STABLE" : "",
             BUDGET,
             body.isEmpty() ? "NULL;" : body,
             constraint.isEmpty() ? "" : "CONSTRAINT",
@@ -207,7 +215,12 @@ final class TriggerScript {
   }
 
   /** Returns {@code sql} as a statement of PL/pgSQL, perhaps with a handler. */
-  private String wrapStatement(String sql) {
+  private String wrapStatement(String text) {
+    // The analysis of a function cannot see the tables of EXECUTE.
+    String sql =
+        random.nextInt(5) > 0 || text.matches(".*(OLD|NEW|TG_).*")
+            ? text
+            : "EXECUTE $q$" + text + "$q$";
     return random.nextInt(6) > 0
         ? sql + ";"
         : """

@@ -58,6 +58,20 @@ class EarlyRefusalTest extends TwoClientTestBase {
   }
 
   @Test
+  void dynamicTriggerOfTheRootLeavesTheCascadeUnlimited() {
+    insertComments(70_000, "NULL");
+    client.query(
+        """
+        CREATE TABLE audit (id int);
+        CREATE FUNCTION record_delete() RETURNS trigger LANGUAGE plpgsql AS $$
+          BEGIN EXECUTE 'INSERT INTO audit VALUES (1)'; RETURN OLD; EXCEPTION WHEN OTHERS THEN RETURN OLD; END $$;
+        CREATE TRIGGER audit AFTER DELETE ON workspaces FOR EACH ROW EXECUTE FUNCTION record_delete()""");
+    client.query("DELETE FROM workspaces");
+    assertThat(countRows("comments")).isZero();
+    assertThat(countRows("audit")).isOne();
+  }
+
+  @Test
   void triggersThatCannotFitAreRefusedAfterASample() {
     insertComments(35_000, "NULL");
     client.query(

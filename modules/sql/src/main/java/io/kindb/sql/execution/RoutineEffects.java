@@ -42,11 +42,6 @@ public record RoutineEffects(
             .collect(Collectors.toSet()));
   }
 
-  /** Ignores the tables that a call reaches only in checks or through an update of a key. */
-  public boolean mayUseDirectly(int tableId) {
-    return tableIds == null || directTableIds.contains(tableId);
-  }
-
   /** Returns false if a call depends only on its arguments and on its caller's snapshot. */
   public boolean dependsOnOrder() {
     return access == Access.EFFECTS || volatileAccess != Access.NONE || usesSessionState;

@@ -88,9 +88,15 @@ public interface RoutineRunner {
 
   /**
    * Writes the batched inserts if an action on {@code table}, or the foreign keys of one of its
-   * rows, can depend on them.
+   * rows, can depend on them. Without a table, it always writes them.
    */
-  Promise<Unit> writeBatchedRows(TableSchema table);
+  Promise<Unit> writeBatchedRows(@Nullable TableSchema table);
+
+  /**
+   * Returns the session's mutable set of the tables whose deletes had to run again, because a
+   * trigger has observed their {@link PostponedActions}.
+   */
+  Set<Integer> getObservedTableIds();
 
   /** Yields whether {@code trigger} has no WHEN condition, or one that holds now. */
   Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger);

@@ -2,20 +2,19 @@ package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RoutineRunner.Firing;
 import io.kindb.transaction.ForeignKeyEvents;
-import io.kindb.transaction.TableAccess;
+import io.kindb.transaction.NestedStatements;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,10 +31,7 @@ public final class TriggerQueue {
   private enum Mode {
     /** There is no action, and all checks have passed before the first trigger. */
     CHECKED,
-    /**
-     * The actions are those of deletes, and fire no trigger. Until a trigger uses their tables,
-     * they are left to the end of the statement, where a tombstone can perform them.
-     */
+    /** There are only {@link PostponedActions}, and no trigger has observed them. */
     POSTPONED,
     /** Each write's foreign keys run at their turn. */
     INTERLEAVED
@@ -55,6 +51,7 @@ public final class TriggerQueue {
   private final RoutineRunner runner;
   private final Map<ActionTarget, RowTriggers> triggersByTarget = new HashMap<>(0);
   private final Map<Integer, RowConstraints> constraintsByTableId = new HashMap<>(0);
+  private final Map<Integer, Boolean> stableReadsByTableId = new HashMap<>(0);
 
   private final Map<TableEvent, TransitionTables> transitionTablesByEvent = new HashMap<>(0);
 
@@ -74,11 +71,10 @@ public final class TriggerQueue {
   /** The number of the first writes whose foreign keys have run. */
   private int finishedWriteCount;
 
-  /** Under {@link Mode#POSTPONED}, the tables that the foreign keys change or search. */
-  private final Set<Integer> childTableIds = new HashSet<>(0);
+  /** Not null under {@link Mode#POSTPONED}. */
+  private @Nullable PostponedActions postponedActions;
 
-  /** Under {@link Mode#POSTPONED}, the tables in which a new row can satisfy a NO ACTION check. */
-  private final Set<Integer> parentTableIds = new HashSet<>(0);
+  private @Nullable Integer actionMark;
 
   TriggerQueue(Frame frame, RoutineRunner runner) {
     this.frame = frame;
@@ -175,6 +171,14 @@ public final class TriggerQueue {
                   : runLevels();
             })
         .then(_ -> mode == Mode.INTERLEAVED ? keys.finishEvents() : Promise.done())
+        .recover(
+            failure -> {
+              if (postponedActions == null || !postponedActions.isOwnRestart(failure)) {
+                return Promise.failed(failure);
+              }
+              runner.getObservedTableIds().addAll(postponedActions.getDeletedTableIds());
+              return Promise.failed(keys.createRestart());
+            })
         .andFinally(keys::close);
   }
 
@@ -186,16 +190,13 @@ public final class TriggerQueue {
     if (work == ForeignKeyEvents.Work.OTHER_ACTIONS || hasTriggeredActions) {
       return Promise.of(Mode.INTERLEAVED);
     }
-    var tableIds = new HashSet<Integer>();
+    postponedActions = new PostponedActions(this::beginInterleaving);
     for (int index = 0; index < getWriteCount(); index++) {
-      TableSchema table = keys.getWrittenTable(index);
-      if (tableIds.add(table.getId())) {
-        childTableIds.addAll(TableAccess.listChildTableIdsOfDelete(table));
-        if (table.getChildEdges().stream()
-            .anyMatch(edge -> edge.getDeleteBehavior() == DeleteBehavior.NO_ACTION)) {
-          parentTableIds.add(table.getId());
-        }
-      }
+      postponedActions.addDeletedTable(keys.getWrittenTable(index));
+    }
+    if (!Collections.disjoint(
+        postponedActions.getDeletedTableIds(), runner.getObservedTableIds())) {
+      return Promise.of(Mode.INTERLEAVED);
     }
     return Promise.of(Mode.POSTPONED);
   }
@@ -308,8 +309,8 @@ public final class TriggerQueue {
             new ActionTarget(table.getId(), action.getAssignedColumnIds()),
             target -> new RowTriggers(frame, table, target.assignedColumnIds));
     Trigger.Event event = action.deletesRows() ? Trigger.Event.DELETE : Trigger.Event.UPDATE;
-    return triggers
-        .beginStatement(event)
+    return markActionStart(table)
+        .then(_ -> triggers.beginStatement(event))
         .then(
             _ ->
                 Batches.forEachSerially(
@@ -318,7 +319,35 @@ public final class TriggerQueue {
                         triggers
                             .applyAction(action, row, () -> getConstraints(table))
                             .then(_ -> frame.getExecution().recordProgress(1))))
-        .then(_ -> triggers.endStatement(event));
+        .then(
+            _ -> {
+              actionMark = null;
+              return triggers.endStatement(event);
+            });
+  }
+
+  /** An action is a statement of its own, whose snapshot its STABLE triggers read. */
+  private Promise<Unit> markActionStart(TableSchema table) {
+    return stableReadsByTableId.computeIfAbsent(table.getId(), _ -> hasStableReader(table))
+        ? runner
+            .writeBatchedRows(null)
+            .then(_ -> frame.getNestedStatements().markWrites())
+            .map(
+                mark -> {
+                  actionMark = mark;
+                  return Unit.VALUE;
+                })
+        : Promise.done();
+  }
+
+  private boolean hasStableReader(TableSchema table) {
+    return table.getTable().triggers().stream()
+        .filter(Trigger::isBefore)
+        .map(trigger -> Routine.getRoutine(frame.getCatalog(), trigger.routineId()))
+        .anyMatch(
+            routine ->
+                !routine.isVolatile()
+                    && runner.getUse().getEffects(routine).access() != Routine.Access.NONE);
   }
 
   private RowConstraints getConstraints(TableSchema table) {
@@ -331,28 +360,20 @@ public final class TriggerQueue {
     return runner.writeBatchedRows(table);
   }
 
-  /** Returns whether a trigger's statements need {@link #prepareStatement}. */
-  public boolean hasPostponedEvents() {
-    return mode == Mode.POSTPONED && dueWriteCount > 0;
+  /** Returns null unless foreign keys that precede the current trigger have not run. */
+  public @Nullable PostponedActions findDueActions() {
+    return mode == Mode.POSTPONED && dueWriteCount > 0 ? postponedActions : null;
   }
 
   /**
-   * Runs the postponed foreign keys if a statement of a trigger, or its functions with {@code
-   * effects}, may observe them.
+   * While an action runs that fires a non-volatile function, returns the {@link
+   * NestedStatements#markWrites mark} of its start. Otherwise returns null.
    */
-  public Promise<Unit> prepareStatement(
-      TableAccess access, @Nullable TableSchema insertTarget, RoutineEffects effects) {
-    TableAccess.Modification modification = access.modification();
-    boolean observesEvents =
-        access.tables().stream().anyMatch(table -> childTableIds.contains(table.getId()))
-            || (modification != null
-                && !Collections.disjoint(
-                    childTableIds, TableAccess.listAffectedTableIds(modification)))
-            || (insertTarget != null && parentTableIds.contains(insertTarget.getId()))
-            || childTableIds.stream().anyMatch(effects::mayUseDirectly);
-    if (!observesEvents) {
-      return Promise.done();
-    }
+  public @Nullable Integer findActionMark() {
+    return actionMark;
+  }
+
+  private Promise<Unit> beginInterleaving() {
     mode = Mode.INTERLEAVED;
     return runDueEvents();
   }

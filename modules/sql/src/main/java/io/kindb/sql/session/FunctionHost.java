@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.InsertTemplate;
 import io.kindb.sql.execution.Modifications;
+import io.kindb.sql.execution.PostponedActions;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.SessionInputs;
@@ -34,8 +36,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the statements of one call of a function or trigger.
  *
- * <p>A query shares the caller's snapshot if the function is not volatile. Any other statement is
- * nested, and sees all earlier writes and, under READ COMMITTED, all earlier commits.
+ * <p>A query shares the caller's snapshot if the function is not volatile, and in a referential
+ * action sees the writes before that action. Any other statement is nested, and sees all earlier
+ * writes and, under READ COMMITTED, all earlier commits.
  */
 final class FunctionHost extends RoutineHost {
   /** A statement costs about as much as this many rows. */
@@ -53,6 +56,8 @@ final class FunctionHost extends RoutineHost {
 
   /** Null after a savepoint, since a handler must catch the errors of its own statements. */
   private @Nullable BatchMembership membership;
+
+  private int openSavepointCount;
 
   FunctionHost(RoutineCalls caller, Frame frame, boolean isVolatile, RoutineEffects effects) {
 
@@ -111,16 +116,37 @@ final class FunctionHost extends RoutineHost {
       throw SqlException.createUnsupported(
           "a write that a non-volatile function reaches through EXECUTE");
     }
-    TriggerQueue queue = frame.getExecution().findTriggerQueue();
-    if (queue == null || !queue.hasPostponedEvents()) {
-      return runOrBatchPlan(statement, variables, bound, request);
+    return runObservedActions(plan).then(_ -> runOrBatchPlan(statement, variables, bound, request));
+  }
+
+  /**
+   * Runs the {@link PostponedActions} that {@code plan} can observe, or restarts their statement.
+   */
+  private Promise<Unit> runObservedActions(Plan plan) {
+    PostponedActions own = findDueActions();
+    if (own == null && caller.enclosingActions.isEmpty()) {
+      return Promise.done();
     }
-    return queue
-        .prepareStatement(
-            plan.describeAccess(),
-            Modifications.findInsertTarget(plan.root()),
-            plan.routines() == null ? RoutineEffects.NONE : plan.routines().effects())
-        .then(_ -> runOrBatchPlan(statement, variables, bound, request));
+    TableAccess access = plan.describeAccess();
+    TableSchema insertTarget = Modifications.findInsertTarget(plan.root());
+    for (PostponedActions enclosing : caller.enclosingActions) {
+      if (enclosing.isObservedBy(access, insertTarget)) {
+        throw enclosing.createRestart();
+      }
+    }
+    boolean isObserved = own != null && own.isObservedBy(access, insertTarget);
+    if (own != null && openSavepointCount > 0) {
+      return isObserved ? Promise.failed(own.createRestart()) : Promise.done();
+    }
+    return own != null
+            && (isObserved || (plan.routines() != null && own.isNamedBy(plan.routines().effects())))
+        ? own.runActions()
+        : Promise.done();
+  }
+
+  private @Nullable PostponedActions findDueActions() {
+    TriggerQueue queue = frame.getExecution().findTriggerQueue();
+    return queue == null ? null : queue.findDueActions();
   }
 
   private Promise<Result> runOrBatchPlan(
@@ -160,7 +186,10 @@ final class FunctionHost extends RoutineHost {
       RowRequest request) {
     RowAccess rows = frame.getRowAccess();
     Plan plan = bound.plan();
-    if (!needsOwnSnapshot(plan)) {
+    TriggerQueue queue = frame.getExecution().findTriggerQueue();
+    Integer actionMark =
+        queue == null || isVolatile || !readsSnapshot(plan) ? null : queue.findActionMark();
+    if (actionMark == null && !needsOwnSnapshot(plan)) {
       session.state.checkAccess(plan);
       return runPlan(bound, rows, request);
     }
@@ -172,6 +201,9 @@ final class FunctionHost extends RoutineHost {
     Set<Integer> affectedTableIds = AffectedTables.listTableIds(plan, tableIds, rows.getSchema());
     StatementBody<Result> body = createBody(statement, variables, request);
     StatementSettings settings = caller.createStatementSettings();
+    if (actionMark != null) {
+      return frame.getNestedStatements().executeQuery(settings, body, tableIds, actionMark);
+    }
     return (plan.hasIrreversibleEffects() ? rows.disableRetry() : Promise.done())
         .then(
             _ ->
@@ -200,10 +232,10 @@ final class FunctionHost extends RoutineHost {
   /** Only a function that may write needs more than its settings restored. */
   @Override
   public Promise<NestedStatements.Savepoint> createSavepoint() {
-    TriggerQueue queue = frame.getExecution().findTriggerQueue();
-    return queue == null || !queue.hasPostponedEvents()
-        ? openSavepoint()
-        : queue.prepareStatement(TableAccess.NONE, null, effects).then(_ -> openSavepoint());
+    PostponedActions actions = openSavepointCount == 0 ? findDueActions() : null;
+    return actions != null && actions.isNamedBy(effects)
+        ? actions.runActions().then(_ -> openSavepoint())
+        : openSavepoint();
   }
 
   private Promise<NestedStatements.Savepoint> openSavepoint() {
@@ -212,6 +244,7 @@ final class FunctionHost extends RoutineHost {
       membership = null;
       return member.batch.writeRows().then(_ -> openSavepoint());
     }
+    openSavepointCount++;
     SessionSettings.State settings = session.state.getSettings().getState();
     NestedStatements nested = frame.getRowAccess().findNestedStatements();
     Promise<Optional<NestedStatements.Savepoint>> created =
@@ -232,6 +265,7 @@ final class FunctionHost extends RoutineHost {
 
               @Override
               public void release() {
+                openSavepointCount--;
                 savepoint.ifPresent(NestedStatements.Savepoint::release);
               }
             });

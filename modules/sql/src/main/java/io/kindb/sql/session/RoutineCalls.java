@@ -13,19 +13,23 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.Frame;
+import io.kindb.sql.execution.PostponedActions;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.RoutineRunner;
 import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.RowConstraints;
+import io.kindb.sql.execution.TriggerQueue;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the functions and triggers of one plan. Each call has a {@link FunctionHost}. */
@@ -45,6 +49,9 @@ final class RoutineCalls implements RoutineRunner {
    * Whether the outermost plan keeps its result until its end, so that its writes can be undone.
    */
   final boolean allowsWrites;
+
+  /** Those of the statements whose triggers enclose the plan. */
+  final List<PostponedActions> enclosingActions;
 
   private final RoutineUse use;
   private final boolean allowsConcurrentCalls;
@@ -69,6 +76,7 @@ final class RoutineCalls implements RoutineRunner {
     this.use = use;
     this.allowsWrites = allowsWrites;
     depth = 0;
+    enclosingActions = List.of();
     allowsConcurrentCalls = true;
   }
 
@@ -78,6 +86,12 @@ final class RoutineCalls implements RoutineRunner {
     cancellation = caller.cancellation;
     depth = caller.depth + 1;
     allowsWrites = caller.allowsWrites;
+    TriggerQueue queue = frame.getExecution().findTriggerQueue();
+    PostponedActions postponed = queue == null ? null : queue.findDueActions();
+    enclosingActions =
+        postponed == null
+            ? caller.enclosingActions
+            : Stream.concat(caller.enclosingActions.stream(), Stream.of(postponed)).toList();
 
     this.use = use;
     allowsConcurrentCalls =
@@ -138,10 +152,15 @@ final class RoutineCalls implements RoutineRunner {
   }
 
   @Override
-  public Promise<Unit> writeBatchedRows(TableSchema table) {
-    return insertBatch != null && insertBatch.concernsTable(table)
+  public Promise<Unit> writeBatchedRows(@Nullable TableSchema table) {
+    return insertBatch != null && (table == null || insertBatch.concernsTable(table))
         ? insertBatch.writeRows()
         : Promise.done();
+  }
+
+  @Override
+  public Set<Integer> getObservedTableIds() {
+    return session.observedTableIds;
   }
 
   @Override

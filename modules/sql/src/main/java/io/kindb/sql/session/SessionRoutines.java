@@ -25,6 +25,7 @@ import io.kindb.sql.routine.Programs;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.RowAccess;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -41,6 +42,9 @@ final class SessionRoutines {
 
   /** The notices of the current attempt, which a repetition would send again. */
   private final List<Runnable> heldNotices = new ArrayList<>(0);
+
+  /** See {@link RoutineRunner#getObservedTableIds}. */
+  final Set<Integer> observedTableIds = new HashSet<>(0);
 
   private long noticeCount;
   private long heldNoticeLength;

@@ -7,6 +7,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ForeignKeyEvents;
@@ -67,6 +68,7 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
   private final Statement statement;
   private final WriteBuffer buffer;
   private final ConstraintTiming timing;
+  private final boolean allowsTombstones;
   private final BlockerEvents blockers;
   private final ActionEvents actions;
   private final UnbufferedActions unbuffered = new UnbufferedActions();
@@ -94,6 +96,7 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
     WriteScope scope = statement.createScope();
     buffer = scope.buffer();
     timing = scope.timing();
+    allowsTombstones = scope.repeatableView() == null;
     blockers = new BlockerEvents(buffer, timing, statement::createScope);
     actions = new ActionEvents(scope, blockers, this::addActionWrite);
   }
@@ -108,7 +111,7 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
                     .noneMatch(KeyRemoval::isAction))) {
       return Work.CHECKS;
     }
-    return writes.stream().allMatch(RowWrite.Delete.class::isInstance)
+    return allowsTombstones && writes.stream().allMatch(RowWrite.Delete.class::isInstance)
         ? Work.DELETE_ACTIONS
         : Work.OTHER_ACTIONS;
   }
@@ -342,6 +345,11 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
               statement.finishWrites();
               return Unit.VALUE;
             });
+  }
+
+  @Override
+  public RuntimeException createRestart() {
+    return new RetryException(RetryException.Reason.WRITE_CONFLICT);
   }
 
   @Override

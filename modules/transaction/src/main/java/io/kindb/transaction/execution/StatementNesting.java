@@ -4,6 +4,7 @@ import static io.kindb.runtime.Invariants.checkLocalInvariant;
 
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
@@ -14,8 +15,10 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ForeignKeyEvents;
 import io.kindb.transaction.NestedStatements;
+import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.buffer.CallerWrites;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
@@ -76,6 +79,32 @@ final class StatementNesting implements NestedStatements {
                   .getNestedRuns()
                   .executeStatement(settings, body, tableIds, findVisibleWrites(tableIds));
             });
+  }
+
+  @Override
+  public Promise<Integer> markWrites() {
+    return (hasUnbufferedWrites() ? bufferEarlyWrites() : Promise.done())
+        .map(_ -> state.getBuffer().getStatementCount());
+  }
+
+  /** The volatile functions of the query see all writes, so those are buffered first. */
+  @Override
+  public <T> Promise<T> executeQuery(
+      StatementSettings settings, StatementBody<T> body, Set<Integer> tableIds, int mark) {
+    var limited =
+        new StatementBody<T>() {
+          @Override
+          public TableAccess describeAccess(Schema schema) {
+            return body.describeAccess(schema);
+          }
+
+          @Override
+          public Promise<T> run(RowAccess rows) {
+            ((StatementAttempt) rows).getReads().limitStatements(mark);
+            return body.run(rows);
+          }
+        };
+    return executeStatement(settings, limited, tableIds, tableIds);
   }
 
   /** An attempt that reads its caller's writes and has nested statements writes nothing itself. */

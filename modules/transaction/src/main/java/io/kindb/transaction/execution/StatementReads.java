@@ -43,8 +43,8 @@ final class StatementReads implements RowReads {
   private final Cancellation cancellation;
   private final Snapshot snapshot;
   private final KeyReader keys;
-  private final RowReader reader;
-  private final int earlierStatementCount;
+  private RowReader reader;
+  private int earlierStatementCount;
   private final List<TableSchema> readTables = new ArrayList<>(1);
   private @Nullable PinnedView pinnedView;
   private @Nullable CallerWrites callerWrites;
@@ -225,6 +225,15 @@ final class StatementReads implements RowReads {
   void setCallerWrites(@Nullable CallerWrites callerWrites) {
     this.callerWrites = callerWrites;
     reader.setCallerWrites(callerWrites);
+  }
+
+  /**
+   * Makes a nested query see only the first {@code count} statements. It must precede all reads.
+   */
+  void limitStatements(int count) {
+    earlierStatementCount = count;
+    reader = new RowReader(keys, state.getBuffer(), count);
+    callerWrites = null;
   }
 
   @Nullable CallerWrites findCallerWrites() {
