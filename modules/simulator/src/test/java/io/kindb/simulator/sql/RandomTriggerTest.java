@@ -32,9 +32,12 @@ class RandomTriggerTest {
   /** Matches a trigger that can prevent an action, for which PostgreSQL stores an orphan. */
   private static final Pattern KEPT_REFERENCE = Pattern.compile("RETURN NULL|NEW.a := ");
 
-  /** PostgreSQL can check a reference to an initial row before that row's action reaches it. */
+  /**
+   * PostgreSQL can check a reference to an initial row, whose id ends in 1 to 4, before that row's
+   * action reaches it.
+   */
   private static final Pattern TRANSIENT_VIOLATION =
-      Pattern.compile("=\\([1-4](, [1-4])?\\) is not present");
+      Pattern.compile("=\\(\\d*[1-4](, \\d*[1-4])?\\) is not present");
 
   private static final Map<String, Integer> CASE_COUNTS_BY_RESULT = new TreeMap<>();
 

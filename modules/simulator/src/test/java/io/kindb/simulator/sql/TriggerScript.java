@@ -285,8 +285,24 @@ final class TriggerScript {
               generateWrite(List.of()),
               pick("SELECT 1", "SET CONSTRAINTS ALL IMMEDIATE"),
               "COMMIT");
+      case 4 -> {
+        String first = generateWrite(List.of());
+        String second = generateWrite(List.of());
+        // Two parts that write one table have no defined result.
+        yield List.of(
+            "WITH w AS (%s RETURNING *) %s"
+                .formatted(
+                    first,
+                    findTarget(first).equals(findTarget(second))
+                        ? "SELECT count(*) FROM w"
+                        : second));
+      }
       default -> List.of(generateWrite(List.of()) + pick("", " RETURNING *"));
     };
+  }
+
+  private static String findTarget(String write) {
+    return write.replaceFirst(".*? (t\\d).*", "$1");
   }
 
   /** {@code values} are expressions of a trigger's row. */
