@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param originalId the id before the first restart, which gives a sequence a new id
  * @param customNamespace null for the default namespace
  * @param pendingBounds the narrower bounds of a block that has not committed, or null
+ * @param restartValue the first value, or null if that is {@code start}
  */
 public record Sequence(
     int id,
@@ -23,7 +24,8 @@ public record Sequence(
     @Since(2) long cacheSize,
     @Since(2) int originalId,
     @Since(3) @Nullable NamespaceKey customNamespace,
-    @Since(4) @Nullable Bounds pendingBounds) {
+    @Since(4) @Nullable Bounds pendingBounds,
+    @Since(7) @Nullable Long restartValue) {
   public record Bounds(long minimum, long maximum) {}
 
   public Sequence(
@@ -48,6 +50,7 @@ public record Sequence(
         cacheSize,
         originalId,
         customNamespace,
+        null,
         null);
   }
 
@@ -88,6 +91,44 @@ public record Sequence(
         cacheSize,
         originalId,
         customNamespace,
-        bounds);
+        bounds,
+        restartValue);
+  }
+
+  public Sequence withIdentity(int newId, String newName) {
+    return new Sequence(
+        newId,
+        newName,
+        dataType,
+        start,
+        increment,
+        minimum,
+        maximum,
+        cacheSize,
+        originalId,
+        customNamespace,
+        null,
+        restartValue);
+  }
+
+  /** Returns this sequence with {@code value} as its first one. */
+  public Sequence withFirstValue(long value) {
+    return new Sequence(
+        id,
+        name,
+        dataType,
+        start,
+        increment,
+        minimum,
+        maximum,
+        cacheSize,
+        originalId,
+        customNamespace,
+        pendingBounds,
+        value == start ? null : value);
+  }
+
+  public long getFirstValue() {
+    return Objects.requireNonNullElse(restartValue, start);
   }
 }

@@ -816,6 +816,24 @@ class ImportTest {
   }
 
   @Test
+  void namesALinguisticLocaleBeforeItCopies() throws Exception {
+    source.close();
+    try (Connection connection = DriverManager.getConnection(POSTGRES.getJdbcUrl())) {
+      execute(connection, "DROP DATABASE " + databaseName);
+      execute(
+          connection,
+          "CREATE DATABASE %s TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"
+              .formatted(databaseName));
+    }
+    source = connectToSource();
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY, name text)");
+
+    assertThat(assertSuccess(startImport()))
+        .containsSubsequence("orders text by the locale en-US", "Checking the definitions");
+    assertFinishWithEqualTables("items");
+  }
+
+  @Test
   void listsWhatNeedsAnOmittedTableOrAsciiCaseMapping() throws Exception {
     execute(
         source,

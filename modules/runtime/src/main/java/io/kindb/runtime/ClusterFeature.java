@@ -16,6 +16,9 @@ public enum ClusterFeature {
   /** A default can name an enum that is not the type of its column. */
   ENUM_DEFAULTS(7),
 
+  /** A stored expression can use the functions and the syntax that release 0.6.0 added. */
+  EXPRESSIONS_OF_VERSION_7(7),
+
   /**
    * No node backfills a column without a table lock, so writers need not wait for staged columns.
    */
@@ -32,6 +35,9 @@ public enum ClusterFeature {
 
   /** The image lists gateways, which have no replicas. */
   GATEWAYS(7),
+
+  /** A sequence can begin at another value than its start. */
+  SEQUENCE_RESTARTS(7),
 
   /** A trigger can fire for each statement or for TRUNCATE, and can have transition tables. */
   STATEMENT_TRIGGERS(7),

@@ -20,6 +20,16 @@ import org.jspecify.annotations.Nullable;
  * The commands' side of an import. Each command can be interrupted, and run again through any node.
  */
 public final class ImportClient implements AutoCloseable {
+  /** Yields the name of the database's locale, unless that orders text by code point. */
+  private static final String LINGUISTIC_LOCALE =
+      """
+      SELECT coalesce(properties ->> 'datlocale', properties ->> 'daticulocale', properties ->> 'datcollate')
+      FROM (SELECT to_jsonb(d) FROM pg_database d WHERE datname = current_database()) AS database (properties)
+      WHERE 'apple'::text < 'Zebra'""";
+
+  private static final String ORDER_WARNING =
+      "Warning: the source orders text by the locale %s, and KinDB by code point, so \"Zebra\" will precede \"apple\" in ORDER BY, min, max and ranges. Order by lower(unaccent(column)) where that matters.";
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
@@ -58,9 +68,10 @@ public final class ImportClient implements AutoCloseable {
     }
   }
 
-  private static SourceSchema readSchema(SourceUrl url) {
+  private SourceSchema readSchema(SourceUrl url) {
     try (SqlSession source = url.openSession()) {
       SourceSlot.checkPrerequisites(url, source);
+      source.queryStrings(LINGUISTIC_LOCALE).stream().map(ORDER_WARNING::formatted).forEach(log);
       return SourceSchema.readSchema(source);
     } catch (SQLException exception) {
       throw createSourceError(exception);

@@ -49,9 +49,11 @@ final class BinaryFunctions {
     registry.addImmutable(
         Signature.of("md5", TEXT, BYTEA),
         arguments -> HexFormat.of().formatHex(computeDigest("MD5", arguments.getBytes(0))));
-    registry.addImmutable(
-        Signature.of("sha256", BYTEA, BYTEA),
-        arguments -> computeDigest("SHA-256", arguments.getBytes(0)));
+    for (int bitCount : List.of(224, 256, 384, 512)) {
+      registry.addImmutable(
+          Signature.of("sha" + bitCount, BYTEA, BYTEA),
+          arguments -> computeDigest("SHA-" + bitCount, arguments.getBytes(0)));
+    }
     registry.addImmutable(
         Signature.of("encode", TEXT, BYTEA, TEXT),
         arguments -> encodeBytes(arguments.getBytes(0), arguments.getText(1)));

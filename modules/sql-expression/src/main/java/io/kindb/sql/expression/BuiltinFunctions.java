@@ -18,6 +18,7 @@ public final class BuiltinFunctions {
     LikePatterns.register(registry);
     RegexFunctions.register(registry);
     BinaryFunctions.register(registry);
+    HashFunctions.register(registry);
     UuidFunctions.register(registry);
     InetFunctions.register(registry);
     TextSearchFunctions.register(registry);

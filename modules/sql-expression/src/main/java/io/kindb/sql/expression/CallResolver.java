@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.ExtensionNames;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +118,9 @@ public final class CallResolver {
         OverloadResolver.findBestOverloads(
             PostgresOverloads.addCompetitors(name, signatures), types, isOperator(name));
     if (best.stream().noneMatch(signatures::contains)) {
-      throw !best.isEmpty() || PostgresOverloads.acceptsCall(name, types)
+      throw !best.isEmpty()
+              || PostgresOverloads.acceptsCall(name, types)
+              || (signatures.isEmpty() && ExtensionNames.isFunctionName(name))
           ? SqlException.createUnsupported(
               (isOperator(name) ? "the operator " : "the function ") + formatCall(name, types))
           : createUndefinedError(name, types);

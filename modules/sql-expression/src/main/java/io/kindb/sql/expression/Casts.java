@@ -75,6 +75,9 @@ final class Casts {
     if (source.getCategory() == TypeCategory.STRING) {
       return new Cast(CastContext.EXPLICIT, createTextInput(target));
     }
+    if (source == SqlType.BIT) {
+      return BitCasts.findCastFromBit(target);
+    }
     if (source.isArray() && target.isArray()) {
       return findArrayCast(source.getElementType(), target.getElementType());
     }

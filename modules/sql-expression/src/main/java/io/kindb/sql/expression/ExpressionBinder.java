@@ -138,6 +138,9 @@ public final class ExpressionBinder {
 
   private BoundExpression bindNode(Expression node) {
     return switch (node) {
+      case Expression.NamedArgument(String name, _) ->
+          throw SqlException.createUnsupported(
+              "the named argument \"%s\" of a function that is not a stored one".formatted(name));
       case Expression.Literal literal -> bindLiteral(literal);
       case Expression.Parameter(int number) -> parameterTypes.bindParameter(number);
       case Expression.UnaryOperation(String operator, Expression operand) ->

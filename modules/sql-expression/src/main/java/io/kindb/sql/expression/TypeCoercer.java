@@ -39,6 +39,17 @@ public final class TypeCoercer {
   /** Converts {@code expression} to {@code target} and applies the modifier. */
   public BoundExpression coerce(
       BoundExpression expression, ModifiedType target, CastContext context) {
+    if (target.type() == SqlType.BIT
+        && context == CastContext.EXPLICIT
+        && BitCasts.isCastableInteger(expression.type())) {
+      // The length decides which bits of the integer are kept.
+      return ConstantFolder.fold(
+          new BoundCast(
+              expression,
+              SqlType.BIT,
+              target.modifier(),
+              BitCasts.createConversion(Math.max(1, target.modifier()))));
+    }
     BoundExpression converted = tryCoerce(expression, target.type(), context);
     if (converted == null) {
       throw new SqlException(

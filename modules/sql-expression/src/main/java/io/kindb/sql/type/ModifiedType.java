@@ -42,7 +42,7 @@ public record ModifiedType(SqlType type, int modifier) {
   public static ModifiedType resolve(TypeName name, Supplier<List<EnumType>> enumTypes) {
     SqlType type = SqlType.findByInternalName(name.name(), enumTypes);
     if (type == null) {
-      throw PostgresList.TYPES.containsName(name.name())
+      throw PostgresList.TYPES.containsName(name.name()) || ExtensionNames.isTypeName(name.name())
           ? SqlException.createUnsupported("the type " + name.name())
           : new SqlException(
               SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist");
@@ -89,6 +89,7 @@ public record ModifiedType(SqlType type, int modifier) {
     }
     return switch (type.getKind()) {
       case VARCHAR, CHAR -> type.getSqlName() + "(" + getMaxLength() + ")";
+      case BIT -> "bit(" + modifier + ")";
       case NUMERIC -> "numeric(" + getPrecision() + "," + getScale() + ")";
       case TIME, TIMESTAMP, TIMESTAMPTZ ->
           type.getSqlName().replaceFirst(" ", "(" + modifier + ") ");
@@ -114,6 +115,7 @@ public record ModifiedType(SqlType type, int modifier) {
       return value;
     }
     return switch (value) {
+      case String bits when type == SqlType.BIT -> fitBits(bits, truncates);
       case String text -> fitString(text, truncates);
       case BigDecimal number -> fitNumeric(number);
       case Long timestamp -> roundTimestamp(timestamp, truncates);
@@ -165,6 +167,7 @@ public record ModifiedType(SqlType type, int modifier) {
               0,
               MAX_TIMESTAMP_PRECISION,
               "TIMESTAMP precision");
+      case BIT -> checkBounds(first, 1, MAX_STRING_LENGTH, "length for type bit");
       case INTERVAL -> throw SqlException.createUnsupported("a precision for type interval");
       default ->
           throw new SqlException(
@@ -206,6 +209,17 @@ public record ModifiedType(SqlType type, int modifier) {
           SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + formatName());
     }
     return text.substring(0, end);
+  }
+
+  private String fitBits(String bits, boolean truncates) {
+    if (!truncates && bits.length() != modifier) {
+      throw new SqlException(
+          SqlState.STRING_DATA_LENGTH_MISMATCH,
+          "bit string length %d does not match type %s".formatted(bits.length(), formatName()));
+    }
+    return bits.length() < modifier
+        ? bits + "0".repeat(modifier - bits.length())
+        : bits.substring(0, modifier);
   }
 
   private BigDecimal fitNumeric(BigDecimal number) {

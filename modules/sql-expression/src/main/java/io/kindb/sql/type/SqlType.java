@@ -73,6 +73,7 @@ public final class SqlType {
   public static final SqlType REGCONFIG = defineScalar(TypeKind.REGCONFIG);
   public static final SqlType NAME = defineScalar(TypeKind.NAME);
   public static final SqlType INTERNAL_CHAR = defineScalar(TypeKind.INTERNAL_CHAR);
+  public static final SqlType BIT = defineScalar(TypeKind.BIT);
   public static final SqlType OID = defineScalar(TypeKind.OID);
   public static final SqlType REGCLASS = defineScalar(TypeKind.REGCLASS);
   public static final SqlType REGTYPE = defineScalar(TypeKind.REGTYPE);

@@ -3,6 +3,7 @@ package io.kindb.sql.type;
 /** PostgreSQL's {@code typcategory}. Implicit conversions stay within one category. */
 public enum TypeCategory {
   ARRAY('A'),
+  BIT_STRING('V'),
   BOOLEAN('B'),
   DATETIME('D'),
   ENUM('E'),

@@ -19,6 +19,7 @@ final class TypeCodecs {
       case SMALLINT, INTEGER, BIGINT, OID -> new IntegerCodec(type);
       case NUMERIC -> new NumericCodec();
       case REAL, DOUBLE -> new FloatCodec(type);
+      case BIT -> new BitCodec();
       case BYTEA -> new ByteaCodec();
       case INET -> new InetCodec();
       case TSVECTOR -> new SearchCodecs.VectorCodec();

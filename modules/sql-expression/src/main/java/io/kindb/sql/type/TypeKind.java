@@ -35,6 +35,8 @@ public enum TypeKind {
   TSQUERY(DataType.TSQUERY, "tsquery", TypeCategory.USER, -1),
   /** {@link String}: the name of a text search configuration. */
   REGCONFIG(3734, "regconfig", TypeCategory.USER, 4),
+  /** {@link String} of binary digits. No column has this type. */
+  BIT(1560, "bit", TypeCategory.BIT_STRING, -1),
   /** {@link String}: an identifier. */
   NAME(19, "name", TypeCategory.STRING, 64),
   /** {@link String} of at most one character: the catalog's {@code "char"}. */

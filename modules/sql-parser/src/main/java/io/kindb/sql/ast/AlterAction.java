@@ -44,4 +44,11 @@ public sealed interface AlterAction {
 
   /** ENABLE or DISABLE TRIGGER. {@code name} is null for USER. */
   record SetTriggerState(@Nullable String name, boolean isEnabled) implements AlterAction {}
+
+  /** {@code SET STATISTICS} or {@code SET STORAGE}, which have no effect. */
+  record SetColumnHint(String columnName) implements AlterAction {}
+
+  /** Changes an identity column's sequence and, unless {@code always} is null, its kind. */
+  record ChangeIdentity(String columnName, @Nullable Boolean always, SequenceChange change)
+      implements AlterAction {}
 }

@@ -1,6 +1,7 @@
 package io.kindb.sql.ast;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link DdlStatement} does. */
@@ -10,9 +11,17 @@ public sealed interface DdlCommand {
       QualifiedName name,
       boolean ifNotExists,
       List<ColumnDefinition> columns,
+      List<LikeClause> likeClauses,
       List<TableConstraint> constraints,
       List<Option> storageParameters)
       implements DdlCommand {}
+
+  /**
+   * {@code LIKE source}, whose columns precede the written one at {@code columnIndex}.
+   *
+   * @param includedOptions the words after INCLUDING, in lower case, with ALL expanded
+   */
+  record LikeClause(QualifiedName source, int columnIndex, Set<String> includedOptions) {}
 
   /** {@code CREATE TABLE name [(columnNames)] AS query [WITH [NO] DATA]}. */
   record CreateTableAs(
@@ -57,11 +66,7 @@ public sealed interface DdlCommand {
 
   /** {@code ALTER SEQUENCE name [AS type] [CACHE cacheSize] [OWNED BY owner]}. */
   record AlterSequence(
-      QualifiedName name,
-      boolean ifExists,
-      @Nullable TypeName type,
-      @Nullable Long cacheSize,
-      @Nullable Owner owner)
+      QualifiedName name, boolean ifExists, SequenceChange change, @Nullable Owner owner)
       implements DdlCommand {
     public record Owner(QualifiedName table, String columnName) {}
   }

@@ -120,6 +120,9 @@ public sealed interface Expression {
   /** {@code (row).field}. */
   record FieldSelection(Expression row, String field) implements Expression {}
 
+  /** {@code name => value}, as an argument of a stored function. */
+  record NamedArgument(String name, Expression value) implements Expression {}
+
   record Cast(Expression operand, TypeName type) implements Expression {}
 
   /** {@code operand COLLATE collation}; the name has no schema. */

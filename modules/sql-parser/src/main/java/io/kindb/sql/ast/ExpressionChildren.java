@@ -35,6 +35,7 @@ final class ExpressionChildren {
       case Expression.RowConstructor row -> row.fields();
       case Expression.Subscript subscript -> List.of(subscript.array(), subscript.index());
       case Expression.FieldSelection selection -> List.of(selection.row());
+      case Expression.NamedArgument argument -> List.of(argument.value());
       case Expression.Cast cast -> List.of(cast.operand());
       case Expression.Collate collate -> List.of(collate.operand());
       case Expression.Case conditional -> listCaseChildren(conditional);

@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 /** A source of rows in FROM or USING. */
 public sealed interface FromItem {
   /** {@code AS name [(columnNames)]}. */
-  record Alias(String name, List<String> columnNames) {}
+  record Alias(String name, List<String> columnNames, List<TypeName> columnTypes) {
+    /** Creates one without a column definition list. */
+    public Alias(String name, List<String> columnNames) {
+      this(name, columnNames, List.of());
+    }
+  }
 
   /** A table, a system relation or a WITH item. */
   record Relation(QualifiedName name, @Nullable Alias alias) implements FromItem {}

@@ -90,4 +90,7 @@ public sealed interface SessionStatement extends Statement {
 
   /** DO, with its PL/pgSQL code. */
   record Do(String body) implements SessionStatement {}
+
+  /** {@code UNLISTEN}. No session listens, so it has no effect. */
+  record Unlisten() implements SessionStatement {}
 }

@@ -143,7 +143,7 @@ final class AlterConverter {
     node.requireTokens(SEQUENCE);
     boolean ifExists = node.acceptRule(RULE_if_exists);
     QualifiedName name = NameConverter.readQualifiedName(node);
-    if (node.peekRule() != RULE_sequence_body) {
+    if (node.peekRule() != RULE_sequence_body && node.peekToken() != SQLParser.RESTART) {
       return new Rename(RelationKind.SEQUENCE, name, ifExists, readNewName(node));
     }
     return SequenceConverter.readAlterOptions(node, name, ifExists);
@@ -241,6 +241,9 @@ final class AlterConverter {
       }
       return new AlterAction.SetReplicaIdentity(isFull);
     }
+    if (node.acceptRule(SQLParser.RULE_set_logged)) {
+      return new SetStorageParameters(List.of());
+    }
     if (node.acceptTokens(SET)) {
       return new SetStorageParameters(DdlConverter.readStorageParameters(node));
     }
@@ -277,6 +280,14 @@ final class AlterConverter {
     }
     if (node.acceptTokens(DROP, NOT, NULL)) {
       return new SetNotNull(columnName, false);
+    }
+    if (node.acceptRule(SQLParser.RULE_set_statistics)
+        || (node.acceptTokens(SET, SQLParser.STORAGE)
+            && node.acceptRule(SQLParser.RULE_storage_option))) {
+      return new AlterAction.SetColumnHint(columnName);
+    }
+    if (node.peekRule() == SQLParser.RULE_alter_identity) {
+      return SequenceConverter.readIdentityChange(node, columnName);
     }
     if (node.acceptTokens(DROP, IDENTITY)) {
       return new DropIdentity(columnName, node.acceptRule(RULE_if_exists));

@@ -13,6 +13,8 @@ final class BuiltInExtensions {
       case "pg_stat_statements", "uuid-ossp", "pg_trgm", "btree_gin", "unaccent" ->
           "extension \"" + name + "\" is built in, skipping";
       case "pgcrypto" -> "of extension \"pgcrypto\", only gen_random_uuid is available, skipping";
+      case "hstore" ->
+          "the type and the functions of extension \"hstore\" are not available, skipping";
       case "btree_gist" -> "extension \"btree_gist\" has no effect without GiST indexes, skipping";
       default -> null;
     };
@@ -20,10 +22,10 @@ final class BuiltInExtensions {
 
   /** Drops the schema in which PostgreSQL would have created the function {@code name}. */
   static QualifiedName resolveFunction(QualifiedName name) {
-    return "public".equals(name.schema())
+    return name.schema() != null
             && name.name()
                 .matches(
-                    "uuid_(generate_v\\w+|ns_\\w+|nil)|gen_random_uuid|unaccent|((strict_)?word_)?similarity|show_(trgm|limit)|pg_stat_statements_reset")
+                    "uuid_(generate_v(1|1mc|3|4|5)|ns_(dns|url|oid|x500)|nil)|gen_random_uuid|unaccent|((strict_)?word_)?similarity|show_(trgm|limit)|pg_stat_statements_reset")
         ? QualifiedName.of(name.name())
         : name;
   }

@@ -12,7 +12,9 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EXCLUSI
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INCLUDE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INCLUDING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LIKE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCK;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MODE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
@@ -38,6 +40,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_in
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_columns;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_rest;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_where;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_like_option;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_lock_mode;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_references;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_null_ordering;
@@ -57,6 +60,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRUNCATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TYPE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNLOGGED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VIEW;
@@ -68,6 +72,7 @@ import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
 import io.kindb.sql.ast.DdlCommand.CreateTable;
 import io.kindb.sql.ast.DdlCommand.Drop;
+import io.kindb.sql.ast.DdlCommand.LikeClause;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.DdlCommand.Truncate;
 import io.kindb.sql.ast.Expression;
@@ -79,6 +84,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Converts CREATE, DROP and TRUNCATE. */
@@ -86,6 +92,9 @@ final class DdlConverter {
   /** These order text by code point, as every index does. */
   private static final Set<String> CODE_POINT_OPERATOR_CLASSES =
       Set.of("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops");
+
+  private static final List<String> LIKE_OPTIONS =
+      List.of("comments", "constraints", "defaults", "generated", "identity", "indexes");
 
   private DdlConverter() {}
 
@@ -257,11 +266,13 @@ final class DdlConverter {
   }
 
   private static DdlCommand convertCreateTable(SyntaxNode node) {
+    node.acceptTokens(UNLOGGED);
     node.requireTokens(TABLE);
     boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
     QualifiedName name = NameConverter.readQualifiedName(node);
     List<ColumnDefinition> columns = new ArrayList<>();
     List<TableConstraint> constraints = new ArrayList<>();
+    List<LikeClause> likeClauses = new ArrayList<>();
     node.visitRule(
         RULE_define_table,
         definition ->
@@ -271,13 +282,40 @@ final class DdlConverter {
                   while (elements.peekRule() == RULE_table_column_def) {
                     elements.visitRule(
                         RULE_table_column_def,
-                        element -> readTableElement(element, columns, constraints));
+                        element -> {
+                          if (element.acceptTokens(LIKE)) {
+                            likeClauses.add(readLikeClause(element, columns.size()));
+                          } else {
+                            readTableElement(element, columns, constraints);
+                          }
+                        });
                   }
                 }));
     List<Option> parameters =
         node.readOptionalList(RULE_storage_parameter_oid, DdlConverter::readWithParameters);
     return new CreateTable(
-        name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), parameters);
+        name,
+        ifNotExists,
+        List.copyOf(columns),
+        List.copyOf(likeClauses),
+        List.copyOf(constraints),
+        parameters);
+  }
+
+  private static LikeClause readLikeClause(SyntaxNode node, int columnIndex) {
+    QualifiedName source = NameConverter.readQualifiedName(node);
+    var included = new TreeSet<String>();
+    while (node.hasNext()) {
+      node.visitRule(
+          RULE_like_option,
+          option -> {
+            boolean includes = option.readToken().getType() == INCLUDING;
+            String word = option.readText();
+            List<String> words = word.equals("all") ? LIKE_OPTIONS : List.of(word);
+            words.forEach(includes ? included::add : included::remove);
+          });
+    }
+    return new LikeClause(source, columnIndex, included);
   }
 
   private static void readTableElement(

@@ -30,7 +30,9 @@ final class ExtensionConverter extends TokenReader {
             ? "extension \"plpgsql\" already exists, skipping"
             : BuiltInExtensions.findNotice(name);
     if (notice == null) {
-      throw tokens.getFirst().addPosition(SqlException.createUnsupported("CREATE EXTENSION"));
+      throw tokens
+          .getFirst()
+          .addPosition(SqlException.createUnsupported("the extension \"%s\"".formatted(name)));
     }
     acceptWord("with");
     if (acceptWord("schema")) {

@@ -31,6 +31,7 @@ import io.kindb.sql.ast.FromItem.Join;
 import io.kindb.sql.ast.FromItem.Relation;
 import io.kindb.sql.ast.FromItem.TableFunction;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -114,15 +115,37 @@ final class FromConverter {
       throw node.createUnsupportedError("a cast or row constructor in FROM");
     }
     boolean withOrdinality = node.acceptTokens(WITH, ORDINALITY);
-    return new TableFunction(call, withOrdinality, node.hasNext() ? readAlias(node) : null);
+    if (!node.hasNext()) {
+      return new TableFunction(call, withOrdinality, null);
+    }
+    node.acceptTokens(AS);
+    List<String> names = NameConverter.readIdentifiers(node);
+    if (node.peekRule() != RULE_from_function_column_def) {
+      return new TableFunction(call, withOrdinality, createAlias(names));
+    }
+    if (withOrdinality) {
+      throw node.createSyntaxError("WITH ORDINALITY cannot be used with a column definition list");
+    }
+    String name = names.isEmpty() ? call.name().name() : names.getFirst();
+    return new TableFunction(call, false, node.readNextRule(list -> readDefinitions(list, name)));
+  }
+
+  private static Alias readDefinitions(SyntaxNode node, String name) {
+    var columnNames = new ArrayList<String>();
+    var columnTypes = new ArrayList<TypeName>();
+    while (node.hasNext()) {
+      columnNames.add(node.readText());
+      columnTypes.add(TypeConverter.readType(node));
+    }
+    return new Alias(name, List.copyOf(columnNames), List.copyOf(columnTypes));
   }
 
   private static Alias readAlias(SyntaxNode node) {
     node.acceptTokens(AS);
-    List<String> names = NameConverter.readIdentifiers(node);
-    if (node.peekRule() == RULE_from_function_column_def) {
-      throw node.createUnsupportedError("column definition list");
-    }
+    return createAlias(NameConverter.readIdentifiers(node));
+  }
+
+  private static Alias createAlias(List<String> names) {
     return new Alias(names.getFirst(), names.subList(1, names.size()));
   }
 }

@@ -10,7 +10,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Puts the arguments of a call in the order of the function's parameters. */
+/**
+ * Puts the arguments of a built-in function in the order of its parameters. The binder does so for
+ * a stored one.
+ */
 final class NamedArguments {
   /** {@code [name =>] value}. */
   record Argument(@Nullable String name, Expression value) {}
@@ -29,16 +32,24 @@ final class NamedArguments {
     if (arguments.stream().allMatch(argument -> argument.name == null)) {
       return arguments.stream().map(Argument::value).toList();
     }
+    for (int index = 0; index < arguments.size(); index++) {
+      checkNotation(call, arguments.subList(0, index), arguments.get(index));
+    }
     List<String> parameterNames = PARAMETER_NAMES_BY_FUNCTION.get(function.toString());
     if (parameterNames == null) {
-      throw call.createUnsupportedError("a named argument of " + function);
+      return arguments.stream()
+          .map(
+              argument ->
+                  argument.name == null
+                      ? argument.value
+                      : new Expression.NamedArgument(argument.name, argument.value))
+          .toList();
     }
     if (arguments.size() > parameterNames.size()) {
       throw createUndefinedError(function, parameterNames);
     }
     SortedMap<Integer, Expression> valuesByIndex = new TreeMap<>();
     for (int index = 0; index < arguments.size(); index++) {
-      checkNotation(call, arguments.subList(0, index), arguments.get(index));
       String name = arguments.get(index).name;
       valuesByIndex.put(
           name == null ? index : parameterNames.indexOf(name), arguments.get(index).value);

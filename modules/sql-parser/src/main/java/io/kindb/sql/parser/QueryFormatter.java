@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a query that neither writes nor locks rows as SQL text. */
@@ -202,9 +203,20 @@ public final class QueryFormatter {
   }
 
   private static String formatAlias(FromItem.@Nullable Alias alias) {
-    return alias == null
-        ? ""
-        : " AS " + Identifiers.quoteIdentifier(alias.name()) + formatNames(alias.columnNames());
+    if (alias == null) {
+      return "";
+    }
+    return " AS "
+        + Identifiers.quoteIdentifier(alias.name())
+        + (alias.columnTypes().isEmpty()
+            ? formatNames(alias.columnNames())
+            : IntStream.range(0, alias.columnTypes().size())
+                .mapToObj(
+                    index ->
+                        Identifiers.quoteIdentifier(alias.columnNames().get(index))
+                            + " "
+                            + SqlFormatter.formatType(alias.columnTypes().get(index)))
+                .collect(Collectors.joining(", ", "(", ")")));
   }
 
   private static String formatNames(List<String> names) {

@@ -15,25 +15,31 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINVALU
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NAME;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NO;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OWNED;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESTART;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_alter_identity;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_iconst;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_identity_body;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_not_exists;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_numericonly;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_sequence_body;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SMALLINT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.START;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNLOGGED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
+import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.ColumnDefinition;
 import io.kindb.sql.ast.DdlCommand.AlterSequence;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.SequenceChange;
 import io.kindb.sql.ast.SequenceOptions;
 import io.kindb.sql.ast.TypeName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the options of sequences and identity columns. */
@@ -48,24 +54,76 @@ final class SequenceConverter {
   private @Nullable Long cacheSize;
 
   private AlterSequence.@Nullable Owner owner;
+  private @Nullable Long restartValue;
+  private @Nullable Boolean isAlways;
+
+  private SequenceConverter() {}
 
   private SequenceConverter(SyntaxNode parent) {
-    this(parent, SequenceConverter::readOption);
-  }
-
-  private SequenceConverter(
-      SyntaxNode parent, BiConsumer<SequenceConverter, SyntaxNode> optionReader) {
     while (parent.peekRule() == RULE_sequence_body) {
-      parent.visitRule(RULE_sequence_body, option -> optionReader.accept(this, option));
+      parent.visitRule(RULE_sequence_body, this::readOption);
     }
   }
 
   static AlterSequence readAlterOptions(SyntaxNode node, QualifiedName name, boolean ifExists) {
-    var converter = new SequenceConverter(node, SequenceConverter::readAlterOption);
-    return new AlterSequence(name, ifExists, converter.type, converter.cacheSize, converter.owner);
+    var converter = new SequenceConverter();
+    while (node.hasNext()) {
+      converter.readChange(node);
+    }
+    return new AlterSequence(name, ifExists, converter.buildChange(node), converter.owner);
+  }
+
+  static AlterAction readIdentityChange(SyntaxNode node, String columnName) {
+    var converter = new SequenceConverter();
+    while (node.hasNext()) {
+      node.visitRule(RULE_alter_identity, converter::readIdentityOption);
+    }
+    if (converter.owner != null || converter.type != null) {
+      throw node.createSyntaxError("this sequence option is not supported for an identity column");
+    }
+    return new AlterAction.ChangeIdentity(
+        columnName, converter.isAlways, converter.buildChange(node));
+  }
+
+  private void readIdentityOption(SyntaxNode node) {
+    node.acceptTokens(SET);
+    if (node.peekToken() == GENERATED) {
+      checkFirstUse(node);
+      node.requireTokens(GENERATED);
+      isAlways = node.acceptTokens(ALWAYS);
+      node.acceptTokens(BY, DEFAULT);
+    } else {
+      readChange(node);
+    }
+  }
+
+  private void readChange(SyntaxNode node) {
+    if (node.peekToken() != RESTART) {
+      node.visitRule(RULE_sequence_body, this::readAlterOption);
+      return;
+    }
+    checkFirstUse(node);
+    node.requireTokens(RESTART);
+    node.acceptTokens(WITH);
+    if (node.peekRule() == RULE_numericonly || node.peekRule() == RULE_iconst) {
+      restartValue = node.readNextRule(NameConverter::convertInteger);
+    }
+  }
+
+  private SequenceChange buildChange(SyntaxNode node) {
+    if (sequenceName != null) {
+      throw node.createSyntaxError("invalid sequence option SEQUENCE NAME");
+    }
+    return new SequenceChange(
+        buildOptions(),
+        minimum == null && optionTokenTypes.contains(MINVALUE),
+        maximum == null && optionTokenTypes.contains(MAXVALUE),
+        optionTokenTypes.contains(RESTART),
+        restartValue);
   }
 
   static CreateSequence convertCreateSequence(SyntaxNode node) {
+    node.acceptTokens(UNLOGGED);
     node.requireTokens(SEQUENCE);
     boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
     QualifiedName name = NameConverter.readQualifiedName(node);
@@ -95,7 +153,7 @@ final class SequenceConverter {
   }
 
   private void readAlterOption(SyntaxNode node) {
-    if (node.peekToken() == AS || node.peekToken() == CACHE) {
+    if (node.peekToken() != OWNED) {
       readOption(node);
       return;
     }

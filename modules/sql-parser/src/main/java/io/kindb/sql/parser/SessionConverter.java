@@ -17,6 +17,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEVEL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUTE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MULTIPLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PLANS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PLUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PREPARE;
@@ -36,6 +37,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SHOW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TIME;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRANSACTION;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNLISTEN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ZONE;
 
 import io.kindb.sql.ast.QualifiedName;
@@ -168,5 +170,13 @@ final class SessionConverter {
           return fields;
         });
     return "INTERVAL " + SqlFormatter.quoteString(offset);
+  }
+
+  static SessionStatement readUnlisten(SyntaxNode node) {
+    node.requireTokens(UNLISTEN);
+    if (!node.acceptTokens(MULTIPLY)) {
+      node.readText();
+    }
+    return new SessionStatement.Unlisten();
   }
 }

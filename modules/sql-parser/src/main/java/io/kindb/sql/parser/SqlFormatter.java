@@ -196,6 +196,8 @@ public final class SqlFormatter {
               + "]";
       case FieldSelection selection ->
           joinParts(formatNode(selection.row())) + "." + quoteIdentifier(selection.field());
+      case Expression.NamedArgument(String name, Expression value) ->
+          quoteIdentifier(name) + " => " + formatNode(value);
       case Cast cast -> formatCast(cast);
       case Collate collate ->
           joinParts(formatNode(collate.operand()), "COLLATE", quoteIdentifier(collate.collation()));
@@ -301,7 +303,7 @@ public final class SqlFormatter {
     };
   }
 
-  private static String formatType(TypeName type) {
+  static String formatType(TypeName type) {
     String name =
         switch (type.name()) {
           case "int2" -> "smallint";

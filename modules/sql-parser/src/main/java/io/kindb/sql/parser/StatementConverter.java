@@ -28,6 +28,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_sc
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_set_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_show_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_truncate_stmt;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNLISTEN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VACUUM;
 
 import io.kindb.sql.ast.DdlCommand;
@@ -78,6 +79,7 @@ final class StatementConverter {
       case CREATE -> createDdl(node, DdlConverter.readCreate(node));
       case FETCH, MOVE -> CursorConverter.readFetch(node);
       case CLOSE -> CursorConverter.readClose(node);
+      case UNLISTEN -> SessionConverter.readUnlisten(node);
       case VACUUM -> UtilityConverter.readVacuum(node);
       case RESET -> SessionConverter.readReset(node);
       case DISCARD -> SessionConverter.readDiscard(node);

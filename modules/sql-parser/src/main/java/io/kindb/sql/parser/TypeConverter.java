@@ -2,6 +2,7 @@ package io.kindb.sql.parser;
 
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ARRAY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BIGINT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BIT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BOOLEAN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CHAR;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CHARACTER;
@@ -101,6 +102,14 @@ final class TypeConverter {
       case DEC, DECIMAL, NUMERIC -> new TypeName("numeric", readModifiers(node), false);
       case VARCHAR -> new TypeName("varchar", readModifiers(node), false);
       case CHAR, CHARACTER, NCHAR -> readCharacterType(node, defaultCharModifiers);
+      case BIT -> {
+        boolean isVarying = node.acceptTokens(VARYING);
+        List<Integer> modifiers = readModifiers(node);
+        yield new TypeName(
+            isVarying ? "varbit" : "bit",
+            modifiers.isEmpty() ? defaultCharModifiers : modifiers,
+            false);
+      }
       case TIME -> readTimeType(node, "time");
       case TIMESTAMP -> readTimeType(node, "timestamp");
       case INTERVAL -> new TypeName("interval", readModifiers(node), false);

@@ -15,6 +15,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameter_oid;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNLOGGED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VIEW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
@@ -61,6 +62,7 @@ final class ViewConverter {
   }
 
   static DdlCommand convertCreateTableAs(SyntaxNode node) {
+    node.acceptTokens(UNLOGGED);
     node.requireTokens(TABLE);
     boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
     QualifiedName name = NameConverter.readQualifiedName(node);

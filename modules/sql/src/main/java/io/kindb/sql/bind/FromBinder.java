@@ -221,7 +221,7 @@ final class FromBinder {
     FromItem.Alias alias =
         function.alias() != null ? function.alias() : new FromItem.Alias(name, List.of());
     VirtualTable virtualTable = context.findSystemFunction(function.call());
-    if (virtualTable != null && !function.withOrdinality()) {
+    if (virtualTable != null && !function.withOrdinality() && alias.columnTypes().isEmpty()) {
       return addDerived(planVirtualTable(virtualTable), List.of(), alias);
     }
     var calls = new CallCollector(0);
@@ -231,7 +231,10 @@ final class FromBinder {
             "functions in FROM",
             calls,
             EnumSet.of(CallBinder.Kind.SET_RETURNING));
-    TableFunctionColumns result = TableFunctionColumns.bindColumns(binder, function.call(), name);
+    TableFunctionColumns result =
+        alias.columnTypes().isEmpty()
+            ? TableFunctionColumns.bindColumns(binder, function.call(), name)
+            : new ColumnDefinitionList(binder, alias).bindColumns(function.call());
     var outputs = new ArrayList<>(result.columns());
     if (function.withOrdinality()) {
       outputs.add(OutputColumn.of(ORDINALITY_NAME, calls.addOrdinality()));

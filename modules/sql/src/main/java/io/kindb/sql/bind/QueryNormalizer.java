@@ -154,10 +154,14 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
   }
 
   private Expression mapCast(Expression.Cast cast) {
-    TypeName type = cast.type();
+    TypeName type = mapType(cast.type());
+    return type.equals(cast.type()) ? cast : new Expression.Cast(cast.operand(), type);
+  }
+
+  private TypeName mapType(TypeName type) {
     CatalogObject definition = UserTypes.findType(context.getCatalog(), type.name());
     if (definition == null) {
-      return cast;
+      return type;
     }
     String name =
         renamedCatalog.objects().stream()
@@ -166,7 +170,7 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
             .orElseThrow()
             .name();
     typeNames.add(name);
-    return new Expression.Cast(cast.operand(), new TypeName(name, type.modifiers(), type.array()));
+    return new TypeName(name, type.modifiers(), type.array());
   }
 
   @Override
@@ -202,7 +206,12 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
           new FromItem.TableFunction(
               function.call(),
               function.withOrdinality(),
-              new FromItem.Alias(getAlias(item), listAliasColumns(item)));
+              new FromItem.Alias(
+                  getAlias(item),
+                  listAliasColumns(item),
+                  function.alias() == null
+                      ? List.of()
+                      : function.alias().columnTypes().stream().map(this::mapType).toList()));
       case FromItem.Relation relation -> mapRelation(relation);
     };
   }

@@ -25,6 +25,7 @@ import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoutineBindings {
   private final BindContext context;
+  private final IdentityHashMap<Expression.FunctionCall, SqlType> recordTypesByCall =
+      new IdentityHashMap<>(0);
   private @Nullable Variables variables;
   private boolean isUsed;
   private boolean firesLateTriggers;
@@ -70,6 +73,15 @@ public final class RoutineBindings {
         : null;
   }
 
+  /** Gives {@code call} the type {@code rowType}, if its function returns {@code record}. */
+  void declareRecordType(Expression.FunctionCall call, SqlType rowType) {
+    recordTypesByCall.put(call, rowType);
+  }
+
+  boolean hasUnusedRecordType(Expression.FunctionCall call) {
+    return recordTypesByCall.containsKey(call);
+  }
+
   /** Binds {@code call}, or returns null if no stored function has its name. */
   @Nullable BoundExpression bindCall(
       Expression.FunctionCall call,
@@ -87,24 +99,28 @@ public final class RoutineBindings {
         names ->
             names.functionNamesByCall.put(
                 call, new QualifiedName(routine.namespace().schemaName(), routine.name())));
-    var arguments = new ArrayList<>(match.arguments());
+    var arguments = new ArrayList<BoundExpression>();
     // A default names no column or variable of the caller.
     var defaults =
         new ClauseBinder(Scope.createEmpty(Environment.createRoot(context)), "DEFAULT expressions");
-    for (Routine.Parameter parameter :
-        routine.listInputs().subList(arguments.size(), routine.listInputs().size())) {
+    for (Routine.Parameter parameter : routine.listInputs()) {
+      BoundExpression argument = match.arguments().get(arguments.size());
       arguments.add(
-          context
-              .getCoercer()
-              .coerce(
-                  defaults.bindExpression(
-                      SqlParser.parseExpression(requireNonNull(parameter.defaultExpression()))),
-                  RoutineTypes.getType(parameter.typeOid(), context::getCatalog),
-                  CastContext.ASSIGNMENT));
+          argument != null
+              ? argument
+              : context
+                  .getCoercer()
+                  .coerce(
+                      defaults.bindExpression(
+                          SqlParser.parseExpression(requireNonNull(parameter.defaultExpression()))),
+                      RoutineTypes.getType(parameter.typeOid(), context::getCatalog),
+                      CastContext.ASSIGNMENT));
     }
     RoutineEffects callEffects = recordRoutine(routine);
     ordersRows |= callEffects.dependsOnOrder();
-    SqlType type = match.resultType();
+    SqlType declaredType =
+        RoutineTypes.returnsAnyRecord(routine) ? recordTypesByCall.remove(call) : null;
+    SqlType type = declaredType != null ? declaredType : resolver.getResultType(routine);
     var slot = new RoutineCall(routine, callEffects, arguments, type);
     if (!routine.returnsSet()) {
       return context.addSlot(slot, type, -1);

@@ -80,4 +80,20 @@ public sealed interface CatalogConstraint {
         .findFirst()
         .orElse(null);
   }
+
+  default ForeignKey.Timing getTiming() {
+    return switch (this) {
+      case OfKey key -> key.key().index().getTiming();
+      case OfCheck _ -> ForeignKey.Timing.NOT_DEFERRABLE;
+      case OfForeignKey foreignKey -> foreignKey.key().timing();
+    };
+  }
+
+  default boolean isValidated() {
+    return switch (this) {
+      case OfKey _ -> true;
+      case OfCheck check -> check.check().validated();
+      case OfForeignKey foreignKey -> foreignKey.key().validated();
+    };
+  }
 }

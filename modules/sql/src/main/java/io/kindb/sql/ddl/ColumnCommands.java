@@ -8,6 +8,7 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.AlterAction.AddIdentity;
 import io.kindb.sql.ast.AlterAction.SetDefault;
 import io.kindb.sql.ast.AlterAction.SetNotNull;
@@ -190,6 +191,26 @@ final class ColumnCommands {
               : "is already an identity column");
     }
     attachIdentity(column, action.identity());
+  }
+
+  void changeIdentity(AlterAction.ChangeIdentity action) {
+    Column column = resolveColumn(getTable(), action.columnName());
+    if (column.identity() == Column.Identity.NONE) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "column \"%s\" of relation \"%s\" is not an identity column"
+              .formatted(column.name(), getTable().name()));
+    }
+    new SequenceCommands(draft)
+        .changeSequence(draft.getSequence(column.sequenceId()), action.change());
+    Boolean always = action.always();
+    if (always != null) {
+      draft.editColumn(
+          tableId,
+          column.id(),
+          builder ->
+              builder.identity = always ? Column.Identity.ALWAYS : Column.Identity.BY_DEFAULT);
+    }
   }
 
   private void attachIdentity(Column column, ColumnDefinition.Identity identity) {

@@ -117,7 +117,7 @@ final class RenameCommands {
   }
 
   private void renameSequence(Sequence sequence, String newName) {
-    draft.putSequence(SequenceCommands.copySequence(sequence, sequence.id(), newName));
+    draft.putSequence(sequence.withIdentity(sequence.id(), newName));
     RegclassConstants.renameRelation(draft, new CatalogRelation.OfSequence(sequence), newName);
     for (TableColumn dependent :
         SequenceReferences.listDependentColumns(draft.getCatalog(), sequence)) {

@@ -20,8 +20,10 @@ import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -37,8 +39,8 @@ public record RoutineResolver(
   private static final Set<String> KEYWORD_NAMES =
       Set.of("coalesce", "greatest", "least", "nullif", "grouping");
 
-  /** A function with the converted arguments of a call, which omit those that have defaults. */
-  public record Match(Routine routine, List<BoundExpression> arguments, SqlType resultType) {}
+  /** A function with the converted arguments of a call, by the index of their input parameter. */
+  public record Match(Routine routine, Map<Integer, BoundExpression> arguments) {}
 
   /**
    * Returns whether {@code name} is that of a function of KinDB or PostgreSQL, which no stored
@@ -91,15 +93,23 @@ public record RoutineResolver(
       }
       return null;
     }
-    List<BoundExpression> arguments = binder.bindAll(call.arguments());
+    List<BoundExpression> arguments =
+        binder.bindAll(
+            call.arguments().stream()
+                .map(
+                    argument ->
+                        argument instanceof Expression.NamedArgument named
+                            ? named.value()
+                            : argument)
+                .toList());
     var routinesBySignature = new LinkedHashMap<Signature, List<Routine>>();
     for (Routine routine : candidates) {
       List<Routine.Parameter> inputs = routine.listInputs();
-      if (inputs.size() == arguments.size()
-          || (inputs.size() > arguments.size()
-              && inputs.get(arguments.size()).defaultExpression() != null)) {
+      List<Integer> inputIndexes = findInputIndexes(inputs, call.arguments());
+      if (inputIndexes != null) {
         List<SqlType> types =
-            inputs.subList(0, arguments.size()).stream()
+            inputIndexes.stream()
+                .map(inputs::get)
                 .map(input -> RoutineTypes.getType(input.typeOid(), catalog))
                 .toList();
         List<Routine> routines =
@@ -121,18 +131,46 @@ public record RoutineResolver(
                 .toList(),
             arguments.stream().map(BoundExpression::type).toList());
     Routine routine = requireNonNull(routinesBySignature.get(signature)).getFirst();
-    return new Match(
-        routine,
-        IntStream.range(0, arguments.size())
-            .mapToObj(
-                index ->
-                    binder
-                        .getCoercer()
-                        .coerce(
-                            arguments.get(index),
-                            signature.parameterTypes().get(index),
-                            CastContext.IMPLICIT))
-            .toList(),
-        RoutineTypes.getResultType(routine, catalog.get(), scope));
+    List<Integer> inputIndexes =
+        requireNonNull(findInputIndexes(routine.listInputs(), call.arguments()));
+    var converted = new HashMap<Integer, BoundExpression>();
+    for (int index = 0; index < arguments.size(); index++) {
+      converted.put(
+          inputIndexes.get(index),
+          binder
+              .getCoercer()
+              .coerce(
+                  arguments.get(index),
+                  signature.parameterTypes().get(index),
+                  CastContext.IMPLICIT));
+    }
+    return new Match(routine, converted);
+  }
+
+  /** Returns the type of the function's value, or of each of its rows. */
+  public SqlType getResultType(Routine routine) {
+    return RoutineTypes.getResultType(routine, catalog.get(), scope);
+  }
+
+  /** Returns the input of each argument, or null unless all other inputs have defaults. */
+  private static @Nullable List<Integer> findInputIndexes(
+      List<Routine.Parameter> inputs, List<Expression> arguments) {
+    List<String> names = inputs.stream().map(Routine.Parameter::name).toList();
+    var indexes = new ArrayList<Integer>();
+    for (Expression argument : arguments) {
+      int index =
+          argument instanceof Expression.NamedArgument named
+              ? names.indexOf(named.name())
+              : indexes.size();
+      if (index < 0 || index >= inputs.size() || indexes.contains(index)) {
+        return null;
+      }
+      indexes.add(index);
+    }
+    return IntStream.range(0, inputs.size())
+            .allMatch(
+                index -> indexes.contains(index) || inputs.get(index).defaultExpression() != null)
+        ? indexes
+        : null;
   }
 }

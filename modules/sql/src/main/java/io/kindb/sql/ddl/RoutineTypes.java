@@ -90,6 +90,13 @@ public final class RoutineTypes {
             .toList());
   }
 
+  /** Returns whether each call declares the fields of the function's rows. */
+  public static boolean returnsAnyRecord(Routine routine) {
+    return routine.returnTypeOid() == SqlType.RECORD.getOid()
+        && routine.returnTableName().isEmpty()
+        && routine.listOutputs().isEmpty();
+  }
+
   /** Returns the type of the function's value, or of each of its rows. */
   static SqlType getResultType(Routine routine, Catalog catalog, NameScope scope) {
     if (routine.returnTypeOid() == Routine.TRIGGER_TYPE_OID) {
@@ -112,9 +119,9 @@ public final class RoutineTypes {
                           getType(outputs.get(index).typeOid(), () -> catalog)))
               .toList());
     }
-    if (routine.returnTypeOid() == SqlType.RECORD.getOid()) {
+    if (returnsAnyRecord(routine)) {
       throw SqlException.createUnsupported(
-          "a call of a function that returns record without output parameters");
+          "a call of a function that returns record without a column definition list");
     }
     return getType(routine.returnTypeOid(), () -> catalog);
   }

@@ -7,10 +7,12 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.SequenceChange;
 import io.kindb.sql.ast.SequenceOptions;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.SqlFormatter;
@@ -20,24 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and alters sequences, including those of serial and identity columns. */
 final class SequenceCommands {
+  private static final SequenceChange NO_CHANGE =
+      new SequenceChange(SequenceOptions.DEFAULTS, false, false, false, null);
+
   private final CatalogDraft draft;
 
   SequenceCommands(CatalogDraft draft) {
     this.draft = draft;
-  }
-
-  static Sequence copySequence(Sequence sequence, int id, String name) {
-    return new Sequence(
-        id,
-        name,
-        sequence.dataType(),
-        sequence.start(),
-        sequence.increment(),
-        sequence.minimum(),
-        sequence.maximum(),
-        sequence.cacheSize(),
-        sequence.originalId(),
-        sequence.namespace());
   }
 
   void createSequence(CreateSequence command) {
@@ -86,12 +77,7 @@ final class SequenceCommands {
     if (sequence == null) {
       return;
     }
-    if (command.cacheSize() != null) {
-      setCacheSize(sequence, command.cacheSize());
-    }
-    if (command.type() != null) {
-      changeSequenceType(sequence.id(), ColumnTypes.resolveType(draft, command.type()).dataType());
-    }
+    sequence = changeSequence(sequence, command.change());
     if (command.owner() != null) {
       setOwningColumn(
           sequence, draft.resolveTable(command.owner().table()), command.owner().columnName());
@@ -119,41 +105,89 @@ final class SequenceCommands {
     draft.editColumn(table.id(), column.id(), builder -> builder.sequenceId = sequence.id());
   }
 
-  private void setCacheSize(Sequence sequence, long cacheSize) {
-    draft.putSequence(
+  /** Changes the sequence's type, and each bound that was at the limit of the previous type. */
+  void changeSequenceType(int sequenceId, DataType newType) {
+    applyOptions(draft.getSequence(sequenceId), newType, NO_CHANGE);
+  }
+
+  /** Returns the new definition. */
+  Sequence changeSequence(Sequence sequence, SequenceChange change) {
+    TypeName type = change.options().type();
+    Sequence changed =
+        applyOptions(
+            sequence,
+            type == null ? sequence.dataType() : ColumnTypes.resolveType(draft, type).dataType(),
+            change);
+    if (change.restarts()) {
+      long value = Objects.requireNonNullElse(change.restartValue(), changed.start());
+      checkOption(
+          changed.isInBounds(value),
+          "RESTART value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)"
+              .formatted(value, changed.minimum(), changed.maximum()));
+      return restartSequence(changed, value);
+    }
+    if (changed.increment() != sequence.increment()
+        && draft.getBase().sequences().stream().anyMatch(other -> other.id() == sequence.id())) {
+      throw SqlException.createUnsupported("changing the INCREMENT of a sequence without RESTART")
+          .withField(SqlException.Field.HINT, "Add RESTART WITH a value above the last one.");
+    }
+    return changed;
+  }
+
+  /** A sequence restarts under a new id, which also voids the blocks that nodes have reserved. */
+  Sequence restartSequence(Sequence sequence, long firstValue) {
+    Sequence restarted = sequence.withIdentity(draft.allocateId(), sequence.name());
+    TableColumn owner = TableColumn.findOwner(draft.getCatalog(), sequence.id());
+    draft.removeSequence(sequence.id());
+    if (owner != null) {
+      draft.editColumn(
+          owner.table().id(), owner.column().id(), builder -> builder.sequenceId = restarted.id());
+    }
+    return putSequence(restarted, firstValue);
+  }
+
+  private Sequence putSequence(Sequence definition, long firstValue) {
+    Sequence sequence = definition.withFirstValue(firstValue);
+    if (sequence.restartValue() != null) {
+      draft.checkFeature(
+          ClusterFeature.SEQUENCE_RESTARTS, "a sequence that begins after its START");
+    }
+    draft.putSequence(sequence);
+    return sequence;
+  }
+
+  private Sequence applyOptions(Sequence sequence, DataType type, SequenceChange change) {
+    SequenceOptions options = change.options();
+    long increment = Objects.requireNonNullElse(options.increment(), sequence.increment());
+    checkOption(increment != 0, "INCREMENT must not be zero");
+    long previousLimit = getMaxValue(sequence.dataType());
+    long limit = getMaxValue(type);
+    long minimum = sequence.minimum() == ~previousLimit ? ~limit : sequence.minimum();
+    long maximum = sequence.maximum() == previousLimit ? limit : sequence.maximum();
+    minimum =
+        change.resetsMinimum()
+            ? (increment > 0 ? 1 : ~limit)
+            : Objects.requireNonNullElse(options.minimum(), minimum);
+    maximum =
+        change.resetsMaximum()
+            ? (increment > 0 ? limit : -1)
+            : Objects.requireNonNullElse(options.maximum(), maximum);
+    long start = Objects.requireNonNullElse(options.start(), sequence.start());
+    checkBounds(type, minimum, maximum, start);
+    // A new START changes only what a later RESTART does.
+    return putSequence(
         new Sequence(
             sequence.id(),
             sequence.name(),
-            sequence.dataType(),
-            sequence.start(),
-            sequence.increment(),
-            sequence.minimum(),
-            sequence.maximum(),
-            checkCacheSize(cacheSize),
-            sequence.originalId(),
-            sequence.namespace()));
-  }
-
-  /** Changes the sequence's type, and each bound that was at the limit of the previous type. */
-  void changeSequenceType(int sequenceId, DataType newType) {
-    Sequence sequence = draft.getSequence(sequenceId);
-    long previousLimit = getMaxValue(sequence.dataType());
-    long minimum =
-        sequence.minimum() == ~previousLimit ? ~getMaxValue(newType) : sequence.minimum();
-    long maximum = sequence.maximum() == previousLimit ? getMaxValue(newType) : sequence.maximum();
-    checkBounds(newType, minimum, maximum, sequence.start());
-    draft.putSequence(
-        new Sequence(
-            sequenceId,
-            sequence.name(),
-            newType,
-            sequence.start(),
-            sequence.increment(),
+            type,
+            start,
+            increment,
             minimum,
             maximum,
-            sequence.cacheSize(),
+            checkCacheSize(Objects.requireNonNullElse(options.cacheSize(), sequence.cacheSize())),
             sequence.originalId(),
-            sequence.namespace()));
+            sequence.namespace()),
+        change.restarts() ? start : sequence.getFirstValue());
   }
 
   private static void checkOwnerNamespace(NamespaceKey sequenceNamespace, Table owner) {

@@ -120,6 +120,7 @@ public final class StoredExpressions {
   String resolveConstants(String text, StringLiterals.Probe probe) {
     Expression expression = SqlParser.parseExpression(text);
     refuseStoredCalls(draft, expression, "a trigger's WHEN or a parameter's default");
+    streamNodes(expression).forEach(node -> ExpressionAdditions.checkNode(draft, node));
     probe.bindVariant(expression, ParameterTypes.createEmpty());
     String resolved =
         formatText(
@@ -203,6 +204,7 @@ public final class StoredExpressions {
   private static void checkNodes(
       CatalogDraft draft, Expression expression, List<EnumType> enumTypes) {
     for (Expression node : streamNodes(expression).toList()) {
+      ExpressionAdditions.checkNode(draft, node);
       if (node instanceof Expression.Cast cast
           && UserTypes.findDomain(draft::getCatalog, cast.type()) != null) {
         throw SqlException.createUnsupported("a stored cast to the domain " + cast.type().name());
@@ -289,7 +291,9 @@ public final class StoredExpressions {
     if (match != null && match.routine().returnsSet()) {
       throw SqlException.createUnsupported("a set-returning function in DEFAULT");
     }
-    return match == null ? null : new BoundSlot(1, match.resultType(), -1);
+    return match == null
+        ? null
+        : new BoundSlot(1, createResolver(draft, functions).getResultType(match.routine()), -1);
   }
 
   private RoutineResolver.@Nullable Match findRoutine(Expression node, ParameterTypes parameters) {

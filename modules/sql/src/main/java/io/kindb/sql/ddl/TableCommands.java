@@ -64,6 +64,16 @@ final class TableCommands {
     }
     draft.claimTypeName(CatalogRelation.qualifyName(namespace, command.name().name()));
     StorageParameters.checkTableParameters(command.storageParameters());
+    List<TableTemplate> templates =
+        command.likeClauses().stream()
+            .map(like -> TableTemplate.resolveClause(draft, like))
+            .toList();
+    var definitions = new ArrayList<>(command.columns());
+    templates
+        .reversed()
+        .forEach(
+            template ->
+                definitions.addAll(template.clause().columnIndex(), template.listColumns()));
     int tableId = draft.allocateId();
     draft.putTable(
         new Table(
@@ -77,12 +87,19 @@ final class TableCommands {
             ElementState.PUBLIC,
             namespace));
     var columns = new ColumnCommands(draft, expressions, tableId);
-    command.columns().forEach(columns::defineColumn);
-    new GeneratedColumns(draft, expressions, tableId).defineGenerations(command.columns());
-    mergeEqualKeys(command.constraints())
+    definitions.forEach(columns::defineColumn);
+    new GeneratedColumns(draft, expressions, tableId).defineGenerations(definitions);
+    var constraints = new ArrayList<>(command.constraints());
+    templates.forEach(template -> constraints.addAll(template.listConstraints()));
+    mergeEqualKeys(constraints)
         .forEach(new ConstraintCommands(draft, expressions, tableId)::addConstraint);
     if (draft.getTable(tableId).primaryKeyColumnIds().isEmpty()) {
       columns.addHiddenKey();
+    }
+    for (TableTemplate template : templates) {
+      template
+          .listIndexes(CatalogRelation.qualifyName(namespace, command.name().name()))
+          .forEach(new IndexCommands(draft, expressions)::createIndex);
     }
   }
 
@@ -153,6 +170,9 @@ final class TableCommands {
       case AlterAction.SetTriggerState change -> TriggerCommands.setState(draft, tableId, change);
       case AlterAction.SetReplicaIdentity(boolean isFull) ->
           PublicationCommands.setReplicaIdentity(draft, draft.getTable(tableId), isFull);
+      case AlterAction.SetColumnHint(String columnName) ->
+          ColumnCommands.resolveColumn(draft.getTable(tableId), columnName);
+      case AlterAction.ChangeIdentity change -> columns.changeIdentity(change);
       case SetStorageParameters change ->
           StorageParameters.checkTableParameters(change.parameters());
     }
@@ -201,6 +221,8 @@ final class TableCommands {
           RenameConstraint _,
           AlterAction.SetReplicaIdentity _,
           AlterAction.SetTriggerState _,
+          AlterAction.SetColumnHint _,
+          AlterAction.ChangeIdentity _,
           SetStorageParameters _ ->
           Pass.OTHER;
     };

@@ -34,6 +34,7 @@ record TableFromQuery(CatalogDraft draft, StoredExpressions expressions, QueryAn
                 command.name(),
                 command.ifNotExists(),
                 columns,
+                /* likeClauses= */ List.of(),
                 List.of(),
                 command.storageParameters()));
     if (draft.findTable(tableId) != null && hidesRelation(command.name().name(), tableId)) {

@@ -84,15 +84,11 @@ final class TruncateCommand {
         "truncate cascades to table \"%s\"".formatted(child.name()));
   }
 
-  /** A sequence restarts under a new id, which also voids the blocks that nodes have reserved. */
   private void restartSequences(Table table) {
     for (Column column : table.columns()) {
       if (column.sequenceId() != 0) {
         Sequence sequence = draft.getSequence(column.sequenceId());
-        int newId = draft.allocateId();
-        draft.removeSequence(sequence.id());
-        draft.putSequence(SequenceCommands.copySequence(sequence, newId, sequence.name()));
-        draft.editColumn(table.id(), column.id(), builder -> builder.sequenceId = newId);
+        new SequenceCommands(draft).restartSequence(sequence, sequence.start());
       }
     }
   }

@@ -93,6 +93,7 @@ final class SessionCommands {
           name == null
               ? complete("CLOSE CURSOR ALL", state.getCursors()::closeAll)
               : complete("CLOSE CURSOR", () -> closeCursor(name));
+      case SessionStatement.Unlisten _ -> complete("UNLISTEN", () -> {});
       case SessionStatement.Discard discard ->
           complete("DISCARD " + discard.target(), () -> discardState(discard.target()));
       case SessionStatement.Deallocate(String name) ->

@@ -17,6 +17,7 @@ import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.ChangedExpressions;
+import io.kindb.sql.ddl.DefinitionFormatter;
 import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.Arguments;

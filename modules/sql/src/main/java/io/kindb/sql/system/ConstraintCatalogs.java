@@ -22,6 +22,7 @@ import io.kindb.sql.ddl.CatalogConstraint.OfForeignKey;
 import io.kindb.sql.ddl.CatalogConstraint.OfKey;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.CatalogRelation.OfIndex;
+import io.kindb.sql.ddl.DefinitionFormatter;
 import io.kindb.sql.type.SqlType;
 import java.util.Collections;
 import java.util.List;
@@ -45,22 +46,6 @@ final class ConstraintCatalogs {
       case OfKey key -> key.key().index().columnIds();
       case OfCheck check -> check.check().columnIds();
       case OfForeignKey foreignKey -> foreignKey.key().childColumnIds();
-    };
-  }
-
-  static ForeignKey.Timing getTiming(CatalogConstraint constraint) {
-    return switch (constraint) {
-      case OfKey key -> key.key().index().getTiming();
-      case OfCheck _ -> ForeignKey.Timing.NOT_DEFERRABLE;
-      case OfForeignKey foreignKey -> foreignKey.key().timing();
-    };
-  }
-
-  static boolean isValidated(CatalogConstraint constraint) {
-    return switch (constraint) {
-      case OfKey _ -> true;
-      case OfCheck check -> check.check().validated();
-      case OfForeignKey foreignKey -> foreignKey.key().validated();
     };
   }
 
@@ -128,12 +113,12 @@ final class ConstraintCatalogs {
         .addColumn(
             "condeferrable",
             BOOLEAN,
-            constraint -> getTiming(constraint) != ForeignKey.Timing.NOT_DEFERRABLE)
+            constraint -> constraint.getTiming() != ForeignKey.Timing.NOT_DEFERRABLE)
         .addColumn(
             "condeferred",
             BOOLEAN,
-            constraint -> getTiming(constraint) == ForeignKey.Timing.INITIALLY_DEFERRED)
-        .addColumn("convalidated", BOOLEAN, ConstraintCatalogs::isValidated)
+            constraint -> constraint.getTiming() == ForeignKey.Timing.INITIALLY_DEFERRED)
+        .addColumn("convalidated", BOOLEAN, CatalogConstraint::isValidated)
         .addColumn("conrelid", OID, constraint -> constraint.table().getOid())
         .addConstants(OID, 0, "contypid", "conparentid")
         .addColumn("conindid", OID, ConstraintCatalogs::getIndexOid)

@@ -3,6 +3,7 @@ package io.kindb.sql.system;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.NamespaceKey;
+import io.kindb.sql.ddl.DefinitionFormatter;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.ObjectReference;

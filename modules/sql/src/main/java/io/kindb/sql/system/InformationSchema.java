@@ -13,6 +13,7 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogConstraint.OfCheck;
 import io.kindb.sql.ddl.CatalogConstraint.OfForeignKey;
+import io.kindb.sql.ddl.DefinitionFormatter;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.type.SqlType;
@@ -176,16 +177,12 @@ final class InformationSchema {
         .addColumn(
             "is_deferrable",
             VARCHAR,
-            constraint ->
-                formatFlag(
-                    ConstraintCatalogs.getTiming(constraint) != ForeignKey.Timing.NOT_DEFERRABLE))
+            constraint -> formatFlag(constraint.getTiming() != ForeignKey.Timing.NOT_DEFERRABLE))
         .addColumn(
             "initially_deferred",
             VARCHAR,
             constraint ->
-                formatFlag(
-                    ConstraintCatalogs.getTiming(constraint)
-                        == ForeignKey.Timing.INITIALLY_DEFERRED));
+                formatFlag(constraint.getTiming() == ForeignKey.Timing.INITIALLY_DEFERRED));
   }
 
   private static RelationDefinition<?> defineReferentialConstraints() {

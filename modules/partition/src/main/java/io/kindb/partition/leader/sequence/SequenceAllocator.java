@@ -227,7 +227,7 @@ public final class SequenceAllocator {
   private SequenceCounter readCounter(Sequence sequence, byte[] key) {
     byte[] storedValue = leadership.storage.get(key);
     if (storedValue == null) {
-      return new SequenceCounter(sequence.start(), false, 0);
+      return new SequenceCounter(sequence.getFirstValue(), false, 0);
     }
     var reader = new ByteReader(storedValue);
     reader.skip(2 * Long.BYTES);

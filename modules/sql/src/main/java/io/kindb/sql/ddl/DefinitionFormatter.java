@@ -1,4 +1,4 @@
-package io.kindb.sql.system;
+package io.kindb.sql.ddl;
 
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
@@ -9,10 +9,6 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
-import io.kindb.sql.ddl.CatalogConstraint;
-import io.kindb.sql.ddl.CatalogRelation;
-import io.kindb.sql.ddl.ImplicitCasts;
-import io.kindb.sql.ddl.InvertedKeys;
 import io.kindb.sql.parser.SqlParser;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -23,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Formats indexes and constraints as {@code pg_get_indexdef} and {@code pg_get_constraintdef} do.
  */
-final class DefinitionFormatter {
+public final class DefinitionFormatter {
   private DefinitionFormatter() {}
 
-  static String formatIndex(CatalogRelation.OfIndex relation, boolean pretty) {
+  public static String formatIndex(CatalogRelation.OfIndex relation, boolean pretty) {
     Index index = relation.index();
     String predicate = findPredicate(index);
     return "CREATE %sINDEX %s ON %s%s USING %s (%s)%s%s%s"
@@ -68,7 +64,7 @@ final class DefinitionFormatter {
   }
 
   /** Returns the SQL of each part of the key. An expression other than a call needs parentheses. */
-  static List<String> listKeyParts(CatalogRelation.OfIndex relation) {
+  public static List<String> listKeyParts(CatalogRelation.OfIndex relation) {
     return IndexSchema.listKeyColumns(relation.table(), relation.index()).stream()
         .map(
             column -> {
@@ -83,12 +79,12 @@ final class DefinitionFormatter {
         .toList();
   }
 
-  static @Nullable String findPredicate(Index index) {
+  public static @Nullable String findPredicate(Index index) {
     return index.expressions() == null ? null : index.expressions().predicate();
   }
 
   /** Returns the parts of the key that are not columns, or null if there are none. */
-  static @Nullable String findKeyExpressions(Index index) {
+  public static @Nullable String findKeyExpressions(Index index) {
     return Stream.ofNullable(index.expressions())
         .flatMap(expressions -> expressions.keys().stream())
         .filter(key -> key.columnId() == IndexExpressions.NO_COLUMN)
@@ -97,7 +93,7 @@ final class DefinitionFormatter {
         .orElse(null);
   }
 
-  static String formatConstraint(CatalogConstraint constraint, boolean pretty) {
+  public static String formatConstraint(CatalogConstraint constraint, boolean pretty) {
     String body =
         switch (constraint) {
           case CatalogConstraint.OfKey key ->
@@ -111,15 +107,15 @@ final class DefinitionFormatter {
     return getConstraintKeyword(constraint)
         + " "
         + body
-        + switch (ConstraintCatalogs.getTiming(constraint)) {
+        + switch (constraint.getTiming()) {
           case NOT_DEFERRABLE -> "";
           case INITIALLY_IMMEDIATE -> " DEFERRABLE";
           case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
         }
-        + (ConstraintCatalogs.isValidated(constraint) ? "" : " NOT VALID");
+        + (constraint.isValidated() ? "" : " NOT VALID");
   }
 
-  static String getConstraintKeyword(CatalogConstraint constraint) {
+  public static String getConstraintKeyword(CatalogConstraint constraint) {
     return switch (constraint) {
       case CatalogConstraint.OfKey key -> key.key().isPrimaryKey() ? "PRIMARY KEY" : "UNIQUE";
       case CatalogConstraint.OfCheck _ -> "CHECK";
@@ -127,12 +123,12 @@ final class DefinitionFormatter {
     };
   }
 
-  static String formatAction(ReferentialAction action) {
+  public static String formatAction(ReferentialAction action) {
     return action.name().replace('_', ' ');
   }
 
   /** A condition is boolean, so its text starts with a parenthesis only if that encloses it all. */
-  static String formatCondition(String text, boolean pretty) {
+  public static String formatCondition(String text, boolean pretty) {
     return pretty && text.startsWith("(") && text.endsWith(")") ? text : "(" + text + ")";
   }
 

@@ -1,0 +1,126 @@
+package io.kindb.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Generation;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.AlterAction;
+import io.kindb.sql.ast.ColumnDefinition;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.DdlCommand.CreateIndex;
+import io.kindb.sql.ast.DdlCommand.LikeClause;
+import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.SequenceOptions;
+import io.kindb.sql.ast.TableConstraint;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definitions that a LIKE clause of CREATE TABLE stands for. Constraints and indexes are parsed
+ * from the text that a dump has.
+ */
+record TableTemplate(CatalogDraft draft, LikeClause clause, Table source) {
+  static TableTemplate resolveClause(CatalogDraft draft, LikeClause clause) {
+    if (draft.resolveRelation(clause.source(), false) instanceof CatalogRelation.OfView) {
+      throw SqlException.createUnsupported("CREATE TABLE with LIKE of a view");
+    }
+    return new TableTemplate(draft, clause, draft.resolveTable(clause.source()));
+  }
+
+  List<ColumnDefinition> listColumns() {
+    return source.columns().stream().filter(Column::isVisible).map(this::copyColumn).toList();
+  }
+
+  private ColumnDefinition copyColumn(Column column) {
+    boolean isIdentity = column.identity() != Column.Identity.NONE;
+    String defaultText = includes("defaults") && !isIdentity ? column.defaultExpression() : null;
+    Generation generation = includes("generated") ? column.generation() : null;
+    return new ColumnDefinition(
+        column.name(),
+        column.domain() != null
+            ? TypeName.of(column.domain().name())
+            : ModifiedType.of(column.type()).toTypeName(),
+        column.notNull() ? true : null,
+        defaultText == null ? null : SqlParser.parseExpression(defaultText),
+        isIdentity && includes("identity") ? copyIdentity(column) : null,
+        generation == null ? null : SqlParser.parseExpression(generation.expression()));
+  }
+
+  private ColumnDefinition.Identity copyIdentity(Column column) {
+    Sequence sequence = draft.getSequence(column.sequenceId());
+    return new ColumnDefinition.Identity(
+        column.identity() == Column.Identity.ALWAYS,
+        null,
+        new SequenceOptions(
+            null,
+            sequence.start(),
+            sequence.increment(),
+            sequence.minimum(),
+            sequence.maximum(),
+            sequence.cacheSize()));
+  }
+
+  /** A CHECK keeps its name, and a key gets a new one. No foreign key is copied. */
+  List<TableConstraint> listConstraints() {
+    return CatalogConstraint.streamConstraints(draft.getCatalog())
+        .filter(constraint -> constraint.table().id() == source.id())
+        .<TableConstraint>mapMulti(
+            (constraint, sink) -> {
+              String prefix = findConstraintPrefix(constraint);
+              if (prefix != null) {
+                String text =
+                    DefinitionFormatter.formatConstraint(constraint, /* pretty= */ false)
+                        .replaceFirst(" NOT VALID$", "");
+                var alter =
+                    (DdlCommand.AlterTable) parseCommand("ALTER TABLE t ADD " + prefix + text);
+                sink.accept(((AlterAction.AddConstraint) alter.actions().getFirst()).constraint());
+              }
+            })
+        .toList();
+  }
+
+  /** Returns the text before the definition, or null if the constraint is not copied. */
+  private @Nullable String findConstraintPrefix(CatalogConstraint constraint) {
+    return switch (constraint) {
+      case CatalogConstraint.OfKey _ when includes("indexes") -> "";
+      case CatalogConstraint.OfCheck check when includes("constraints") ->
+          "CONSTRAINT " + Identifiers.quoteIdentifier(check.check().name()) + " ";
+      default -> null;
+    };
+  }
+
+  List<CreateIndex> listIndexes(QualifiedName target) {
+    return CatalogRelation.streamIndexes(source)
+        .filter(index -> includes("indexes") && !index.index().constraint())
+        .map(index -> (CreateIndex) parseCommand(DefinitionFormatter.formatIndex(index, false)))
+        .map(
+            index ->
+                new CreateIndex(
+                    null,
+                    target,
+                    index.unique(),
+                    false,
+                    index.key(),
+                    index.ginClasses(),
+                    index.includedNames(),
+                    index.nullsNotDistinct(),
+                    index.storageParameters()))
+        .toList();
+  }
+
+  private boolean includes(String option) {
+    return clause.includedOptions().contains(option);
+  }
+
+  private static DdlCommand parseCommand(String text) {
+    return ((DdlStatement) requireNonNull(SqlParser.parseStatements(text).getFirst())).command();
+  }
+}
