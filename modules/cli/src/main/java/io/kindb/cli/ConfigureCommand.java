@@ -1,8 +1,10 @@
 package io.kindb.cli;
 
 import io.kindb.cli.client.AdminClient;
+import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterSettings;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.server.process.UsageException;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -48,6 +50,13 @@ final class ConfigureCommand extends HostCommand {
       description = "How long a delete can be undone, such as 90m; at most 7d. 0 retains no rows.")
   @Nullable Long undoRetentionSeconds;
 
+  @Option(
+      names = "--read-leases",
+      negatable = true,
+      description =
+          "Confirm queries by leases: faster, but a gateway whose clock stops can read outdated rows.")
+  @Nullable Boolean hasReadLeases;
+
   @Override
   protected void execute() throws InterruptedException {
     checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
@@ -64,6 +73,7 @@ final class ConfigureCommand extends HostCommand {
       throw new UsageException("--undo-retention must be at most 7d");
     }
     if (undoRetentionSeconds == null
+        && hasReadLeases == null
         && Stream.of(
                 replicaCount,
                 movesPerMinute,
@@ -74,6 +84,10 @@ final class ConfigureCommand extends HostCommand {
       throw new UsageException("no setting was given; see 'kindb configure --help'");
     }
     try (AdminClient client = openAdminClient()) {
+      if (hasReadLeases != null
+          && !ClusterFeature.READ_LEASES.isActiveIn(client.fetchStatus().clusterVersion())) {
+        throw new CommandException("--read-leases needs a finished upgrade of all nodes");
+      }
       client.send(
           new AdminRequest.Configure(
               replicaCount,
@@ -81,7 +95,8 @@ final class ConfigureCommand extends HostCommand {
               deadNodeTimeoutSeconds,
               cascadeWaitMillis,
               slowStatementMillis,
-              undoRetentionSeconds == null ? null : undoRetentionSeconds.intValue()));
+              undoRetentionSeconds == null ? null : undoRetentionSeconds.intValue(),
+              hasReadLeases));
     }
     printLine("Changed the settings.");
   }

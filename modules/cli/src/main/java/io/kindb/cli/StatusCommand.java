@@ -33,6 +33,9 @@ final class StatusCommand extends HostCommand {
       } else {
         printLine("A DELETE waits up to %d ms for its cascade", settings.getCascadeWaitMillis());
       }
+      if (settings.hasReadLeases()) {
+        printLine("Read leases are on: queries depend on the rates of clocks");
+      }
       printLine("Cluster version %d", status.clusterVersion());
       printLine(
           ROW_FORMAT,

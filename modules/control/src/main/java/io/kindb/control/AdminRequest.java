@@ -62,9 +62,18 @@ public sealed interface AdminRequest {
       @Nullable Integer deadNodeTimeoutSeconds,
       @Nullable Integer cascadeWaitMillis,
       @Nullable Integer slowStatementMillis,
-      @Since(5) @Nullable Integer undoRetentionSeconds)
+      @Since(5) @Nullable Integer undoRetentionSeconds,
+      @Since(7) @Nullable Boolean hasReadLeases)
       implements AdminRequest {
-    /** Leaves the undo retention unchanged. */
+    public static Configure setUndoRetention(int seconds) {
+      return new Configure(null, null, null, null, null, seconds, null);
+    }
+
+    public static Configure setReadLeases(boolean hasReadLeases) {
+      return new Configure(null, null, null, null, null, null, hasReadLeases);
+    }
+
+    /** Leaves the undo retention and the read leases unchanged. */
     public Configure(
         @Nullable Integer replicaCount,
         @Nullable Integer movesPerMinute,
@@ -77,6 +86,7 @@ public sealed interface AdminRequest {
           deadNodeTimeoutSeconds,
           cascadeWaitMillis,
           slowStatementMillis,
+          null,
           null);
     }
 
@@ -87,7 +97,8 @@ public sealed interface AdminRequest {
           Objects.requireNonNullElse(deadNodeTimeoutSeconds, settings.deadNodeTimeoutSeconds()),
           cascadeWaitMillis != null ? cascadeWaitMillis : settings.cascadeWaitMillis(),
           slowStatementMillis != null ? slowStatementMillis : settings.slowStatementMillis(),
-          undoRetentionSeconds != null ? undoRetentionSeconds : settings.undoRetentionSeconds());
+          undoRetentionSeconds != null ? undoRetentionSeconds : settings.undoRetentionSeconds(),
+          Objects.requireNonNullElse(hasReadLeases, settings.hasReadLeases()));
     }
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowStatementMillis the {@code log_min_duration_statement} of new sessions, or null for 1
  *     s
  * @param undoRetentionSeconds how long a delete can be undone, or null for an hour
+ * @param hasReadLeases whether a recent echo confirms a query, which then depends on clock rates
  */
 public record ClusterSettings(
     int replicaCount,
@@ -22,8 +23,10 @@ public record ClusterSettings(
     int deadNodeTimeoutSeconds,
     @Since(2) @Nullable Integer cascadeWaitMillis,
     @Since(3) @Nullable Integer slowStatementMillis,
-    @Since(5) @Nullable Integer undoRetentionSeconds) {
-  public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300, null, null, null);
+    @Since(5) @Nullable Integer undoRetentionSeconds,
+    @Since(7) boolean hasReadLeases) {
+  public static final ClusterSettings DEFAULT =
+      new ClusterSettings(3, 1200, 300, null, null, null, /* hasReadLeases= */ false);
 
   public static final int MAX_REPLICA_COUNT = 7;
   public static final int MAX_CASCADE_WAIT_MILLIS = 60_000;
@@ -93,6 +96,7 @@ public record ClusterSettings(
         deadNodeTimeoutSeconds,
         cascadeWaitMillis,
         slowStatementMillis,
-        undoRetentionSeconds);
+        undoRetentionSeconds,
+        hasReadLeases);
   }
 }

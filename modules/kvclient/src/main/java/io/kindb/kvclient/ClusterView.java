@@ -55,6 +55,11 @@ public interface ClusterView {
     return -1;
   }
 
+  /** Returns whether the operator has turned on {@link ReadLeases}. */
+  default boolean hasReadLeases() {
+    return false;
+  }
+
   /** Returns the ids of the members whose partitions must accept no new data. */
   default Set<Integer> getFullDiskNodeIds() {
     return Set.of();

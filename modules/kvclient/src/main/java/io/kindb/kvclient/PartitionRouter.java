@@ -316,10 +316,16 @@ public final class PartitionRouter {
 
   /** As {@link #sendOrRefuse}. A small read shares a call with the other reads of this turn. */
   public Promise<ReadResponse> sendRead(int partitionId, PartitionRequest.Read<?> request) {
+    return sendRead(partitionId, request, /* allowsLease= */ false);
+  }
+
+  /** {@code allowsLease} requires that nothing but a query's result depends on the read. */
+  public Promise<ReadResponse> sendRead(
+      int partitionId, PartitionRequest.Read<?> request, boolean allowsLease) {
     int nodeId = findBatchNodeId(partitionId);
     if (nodeId != Network.NO_NODE && ReadBatcher.acceptsRead(request)) {
       requestCount++;
-      return getBatcher(nodeId).addRead(partitionId, request);
+      return getBatcher(nodeId).addRead(partitionId, request, allowsLease);
     }
     return startLongRead(nodeId, () -> sendOrRefuse(partitionId, request));
   }

@@ -33,8 +33,11 @@ final class ReadConfirmer {
   private static final long OVERDUE_COST = 1L << 61;
   private static final long UNHEALTHY_COST = 1L << 60;
 
-  /** The instant before a call was sent, on the hybrid and on the monotonic clock. */
-  record CallStart(long timestamp, long monotonicMillis) {}
+  /**
+   * The instant before a call was sent, on the hybrid and on the monotonic clock. If {@code
+   * isLeased}, the first is that of {@link ReadLeases}.
+   */
+  record CallStart(long timestamp, long monotonicMillis, boolean isLeased) {}
 
   private record SentCall(CallStart start, int leaderNodeId, IntList partitionIds) {}
 
@@ -43,6 +46,7 @@ final class ReadConfirmer {
   private final ClusterView cluster;
   private final Echoes echoes;
   private final FollowedTerms followedTerms;
+  private final ReadLeases leases;
   private final List<SentCall> sentCalls = new ArrayList<>();
   private final IntArrayList candidateNodeIds = new IntArrayList();
   private final Int2ObjectMap<Set<Wait>> waitsByNodeId = new Int2ObjectOpenHashMap<>();
@@ -53,6 +57,7 @@ final class ReadConfirmer {
     this.cluster = cluster;
     echoes = loop.getMessenger().getEchoes();
     followedTerms = runtime.getFollowedTerms();
+    leases = new ReadLeases(loop, runtime.getClock());
     echoes.setListener(this::handleEcho);
   }
 
@@ -60,7 +65,7 @@ final class ReadConfirmer {
    * Must precede a call that reads {@code partitionIds} on {@code leaderNodeId}, and requests its
    * echoes. Returns null if the leaders have to confirm the reads by rounds.
    */
-  @Nullable CallStart startCall(int leaderNodeId, IntList partitionIds) {
+  @Nullable CallStart startCall(int leaderNodeId, IntList partitionIds, boolean allowsLease) {
     if (!runtime.getClusterVersion().isActive(ClusterFeature.ECHOES)) {
       return null;
     }
@@ -73,7 +78,7 @@ final class ReadConfirmer {
       }
       needsEchoes |= missingCount > 0;
     }
-    CallStart start = markStart();
+    CallStart start = markStart(allowsLease);
     if (needsEchoes) {
       if (sentCalls.isEmpty()) {
         loop.executeAtEndOfIteration(this::requestEchoesOfSentCalls);
@@ -84,8 +89,17 @@ final class ReadConfirmer {
   }
 
   /** Returns the start of reads that are sent from now on. */
-  CallStart markStart() {
-    return new CallStart(runtime.getClock().nextTimestamp(), loop.getMonotonicMillis());
+  CallStart markStart(boolean allowsLease) {
+    boolean isLeased = allowsLease && cluster.hasReadLeases();
+    return new CallStart(
+        isLeased ? leases.getLeaseTimestamp() : runtime.getClock().nextTimestamp(),
+        loop.getMonotonicMillis(),
+        isLeased);
+  }
+
+  /** Returns whether a read that allows a lease will probably need no follower's message. */
+  boolean expectsLease() {
+    return leases.coversMostReads() && cluster.hasReadLeases();
   }
 
   /**
@@ -145,8 +159,11 @@ final class ReadConfirmer {
       for (int index = 0; index < call.partitionIds.size(); index++) {
         int partitionId = call.partitionIds.getInt(index);
         long timestamp = call.start.timestamp;
-        requestEchoes(
-            partitionId, collectCandidates(partitionId, call.leaderNodeId, timestamp), timestamp);
+        int missingCount = collectCandidates(partitionId, call.leaderNodeId, timestamp);
+        if (call.start.isLeased) {
+          leases.recordRead(missingCount <= 0);
+        }
+        requestEchoes(partitionId, missingCount, timestamp);
       }
     }
     sentCalls.clear();

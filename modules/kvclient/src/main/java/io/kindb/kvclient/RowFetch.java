@@ -14,6 +14,7 @@ public final class RowFetch {
   final long timestamp;
   final List<byte[]> keys;
   final int maxRowBytes;
+  final boolean allowsLease;
   private final Promise<@Nullable StoredRow[]> result = new Promise<>();
   private final Int2LongMap earlierClocks;
   private final @Nullable StoredRow[] rows;
@@ -30,7 +31,9 @@ public final class RowFetch {
       long timestamp,
       List<byte[]> keys,
       int maxRowBytes,
-      Int2LongMap earlierClocks) {
+      Int2LongMap earlierClocks,
+      boolean allowsLease) {
+    this.allowsLease = allowsLease;
     this.catalogVersion = catalogVersion;
     this.timestamp = timestamp;
     this.keys = keys;

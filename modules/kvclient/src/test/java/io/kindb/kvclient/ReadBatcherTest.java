@@ -74,7 +74,7 @@ class ReadBatcherTest {
           return answerAll(batch).map(answers -> answers.withUnconfirmedReads(reads));
         };
     List<byte[]> keys = List.of(Keys.createRelationPrefix(1, 1), Keys.createRelationPrefix(2, 1));
-    var fetch = new RowFetch(1, 1, keys, 1 << 10, Int2LongMaps.EMPTY_MAP);
+    var fetch = new RowFetch(1, 1, keys, 1 << 10, Int2LongMaps.EMPTY_MAP, /* allowsLease= */ false);
     cluster.gateway.router().readUnchangedRows(fetch);
     Promise<StoredRow[]> rows = fetch.awaitRows();
     assertThat(readPartitions(1, 2)).containsExactly(PartitionResponse.DONE, BATCHED);

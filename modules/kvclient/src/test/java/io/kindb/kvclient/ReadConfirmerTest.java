@@ -35,6 +35,7 @@ class ReadConfirmerTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
   private ReadQuorum quorum = createQuorum(1, 2, 3);
   private long leaderClockLead;
+  private boolean allowsLease = true;
   private long hopCount;
 
   @BeforeEach
@@ -135,6 +136,49 @@ class ReadConfirmerTest {
     assertThat(readPartition()).isEqualTo(Path.ECHO);
   }
 
+  @Test
+  void leaseSavesTheFollowersFrames() {
+    cluster.hasReadLeases = true;
+    readPartition();
+    long frameCount = cluster.simulation.getNetwork().getFrameCount();
+
+    assertThat(readPartition()).isEqualTo(Path.ECHO);
+
+    assertThat(cluster.simulation.getNetwork().getFrameCount() - frameCount).isEqualTo(2);
+  }
+
+  /** The leader's clock stands still, so the ceiling does not end the lease. */
+  @Test
+  void leaseEndsBeforeASuccessorCanServe() {
+    cluster.getNode(0).jumpClock(1_000);
+    getProcess(0).getClock().nextTimestamp();
+    cluster.getNode(0).jumpClock(-1_000);
+    cluster.hasReadLeases = true;
+    getTerms(3).setTerm(1, 0);
+    readPartition();
+    cluster.simulation.runFor(100);
+    long startMillis = cluster.simulation.getNowMillis();
+    readPartition();
+    getTerms(2).setTerm(1, 0);
+
+    cluster.simulation.runFor(
+        startMillis + ReadQuorum.CEILING_LEAD_MILLIS - 3 - cluster.simulation.getNowMillis());
+
+    assertThat(readPartition()).isEqualTo(Path.SENT_AGAIN);
+  }
+
+  @Test
+  void readOfAWritingStatementUsesNoLease() {
+    cluster.hasReadLeases = true;
+    readPartition();
+    getTerms(2).setTerm(1, 0);
+    getTerms(3).setTerm(1, 0);
+
+    allowsLease = false;
+
+    assertThat(readPartition()).isEqualTo(Path.SENT_AGAIN);
+  }
+
   private Promise<ReadBatch.Answers> answerBatch(ReadBatch batch) {
     Path path = batch.isConfirmedBySender() ? Path.ECHO : Path.ROUND_IN_BATCH;
     long timestamp = getProcess(1).getClock().nextTimestamp() + leaderClockLead;
@@ -151,7 +195,7 @@ class ReadConfirmerTest {
   private Path readPartition() {
     long startMillis = cluster.simulation.getNowMillis();
     PartitionResponse response =
-        cluster.simulation.await(cluster.gateway.router().sendRead(1, READ));
+        cluster.simulation.await(cluster.gateway.router().sendRead(1, READ, allowsLease));
     hopCount = (cluster.simulation.getNowMillis() - startMillis) / HOP_MILLIS;
     cluster.simulation.runFor(2 * HOP_MILLIS + 1);
     return response instanceof PartitionResponse.TooLarge(int ordinal)

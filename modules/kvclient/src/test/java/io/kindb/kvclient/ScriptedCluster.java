@@ -26,6 +26,7 @@ final class ScriptedCluster implements ClusterView {
   int leaderNodeId = 1;
   long pingDelayMillis;
   int pingCount;
+  boolean hasReadLeases;
   Function<Received, Promise<PartitionResponse>> leaderScript =
       _ -> Promise.of(PartitionResponse.DONE);
 
@@ -59,6 +60,11 @@ final class ScriptedCluster implements ClusterView {
 
   @Override
   public void requestRefresh() {}
+
+  @Override
+  public boolean hasReadLeases() {
+    return hasReadLeases;
+  }
 
   static CommitRequest createCommit(int... partitionIds) {
     var request = new CommitRequest(FenceTag.forTransaction(1));

@@ -29,7 +29,7 @@ final class RowForwarder {
   private final EventLoop loop;
   private final NodeRuntime runtime;
   private final Messenger.RequestHandler<ReadBatch, ReadBatch.Answers> batchReader;
-  private ForwardedRead.ReplicaSelector replicaSelector = (_, _) -> IntList.of();
+  private ForwardedRead.ReplicaSelector replicaSelector = (_, _, _) -> IntList.of();
 
   RowForwarder(
       EventLoop loop,
@@ -59,7 +59,8 @@ final class RowForwarder {
     boolean isConfirmedByGateway = runtime.getClusterVersion().isActive(ClusterFeature.ECHOES);
     for (byte[] key : keys) {
       int partitionId = Keys.getPartitionId(key);
-      IntList nodeIds = replicaSelector.selectReplicas(partitionId, gatewayNodeId);
+      IntList nodeIds =
+          replicaSelector.selectReplicas(partitionId, gatewayNodeId, scan.rowRecipient());
       var forwarded =
           new ForwardedRead(
               gatewayNodeId,

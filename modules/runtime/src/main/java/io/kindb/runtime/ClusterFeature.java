@@ -10,6 +10,9 @@ public enum ClusterFeature {
   /** Frames carry {@link Echoes}, by which a gateway confirms the leaders of its reads. */
   ECHOES(7),
 
+  /** The cluster's settings can turn on read leases. */
+  READ_LEASES(7),
+
   /** A full metadata log keeps the catalog versions of its oldest commands, and so its holds. */
   CATALOG_HISTORY(6),
 

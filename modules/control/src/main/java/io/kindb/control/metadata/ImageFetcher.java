@@ -102,6 +102,11 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+  public boolean hasReadLeases() {
+    return store.findImage() != null && store.getTopology().settings().hasReadLeases();
+  }
+
+  @Override
   public boolean isNodeDrained(int nodeId) {
     return store.getTopology().isDrained(nodeId);
   }

@@ -95,7 +95,8 @@ class MoveSchedulerTest {
 
   private Map<Integer, Assignment> selectChanges(
       int movesPerMinute, List<Assignment> assignments, List<List<Integer>> plan) {
-    var settings = new ClusterSettings(3, movesPerMinute, 300, null, null, null);
+    var settings =
+        new ClusterSettings(3, movesPerMinute, 300, null, null, null, /* hasReadLeases= */ false);
     scheduler.addTokens(settings, 60_000);
     return scheduler.selectChanges(
         new Topology(settings, 6, new TreeMap<>(), assignments, ClusterVersion.LATEST),

@@ -145,6 +145,7 @@ public final class KeyReader {
   /** Lets short scans of all partitions save a round, and few reads a pin, but risk a restart. */
   public void setUncertainScansAllowed(boolean allowed) {
     uncertainScansAllowed = allowed;
+    sender.setLeaseAllowed(allowed);
     if (snapshot != null) {
       snapshot.setPinLazy(allowed);
     }
@@ -319,7 +320,8 @@ public final class KeyReader {
         timestamp,
         keys,
         maxBytes / keys.size(),
-        readSet == null ? Int2LongMaps.EMPTY_MAP : readSet.getStartClocks());
+        readSet == null ? Int2LongMaps.EMPTY_MAP : readSet.getStartClocks(),
+        /* allowsLease= */ uncertainScansAllowed);
   }
 
   private void countReads(int readCount) {
@@ -427,7 +429,10 @@ public final class KeyReader {
         range.rowTableId() > 0
                 && recorder.findReadSet() != null
                 && requireNonNull(snapshot).isTimestampOpen()
-            ? gateway.router().getForwardedRows().openScan(range.getPartitionId())
+            ? gateway
+                .router()
+                .getForwardedRows()
+                .openScan(range.getPartitionId(), /* allowsLease= */ uncertainScansAllowed)
             : null;
     return forwarded != null
         ? readPageWithRows(range, limit, maxBytes, forwarded)

@@ -33,6 +33,7 @@ final class ReadSender {
   private final Runnable cancellationCheck;
   private boolean versionConfirmed;
   private boolean restarted;
+  private boolean allowsLease;
 
   ReadSender(Gateway gateway, FenceTag tag, int partitionCount, Runnable cancellationCheck) {
     this.gateway = gateway;
@@ -55,6 +56,11 @@ final class ReadSender {
 
   void recordConfirmation() {
     versionConfirmed = true;
+  }
+
+  /** Barriers never use a lease, since they also serve statements that write. */
+  void setLeaseAllowed(boolean isAllowed) {
+    allowsLease = isAllowed;
   }
 
   boolean isRestarted() {
@@ -150,7 +156,10 @@ final class ReadSender {
     if (restarted) {
       return Promise.failed(new RetryException(Reason.READ_RESTART));
     }
-    return interruptOnCancel(gateway.router().sendRead(partitionId, request));
+    boolean isPlainRead =
+        request.time() instanceof ReadTime.Latest || request.time() instanceof ReadTime.Snapshot;
+    return interruptOnCancel(
+        gateway.router().sendRead(partitionId, request, allowsLease && isPlainRead));
   }
 
   <T> Promise<T> interruptOnCancel(Promise<T> wait) {

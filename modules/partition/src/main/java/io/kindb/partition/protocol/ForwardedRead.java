@@ -39,13 +39,17 @@ public record ForwardedRead(
     return keys;
   }
 
-  /** The gateway's event loop, and a random id of the scan there. */
-  public record Recipient(int loopIndex, long scanId) {}
+  /**
+   * The gateway's event loop, and a random id of the scan there.
+   *
+   * @param expectsLeases whether the reads go to no follower
+   */
+  public record Recipient(int loopIndex, long scanId, @Since(7) boolean expectsLeases) {}
 
   /** Chooses the recipients of a forwarded read. */
   public interface ReplicaSelector {
     /** Returns the presumed leader and then its followers, or no node if no leader is known. */
-    IntList selectReplicas(int partitionId, int gatewayNodeId);
+    IntList selectReplicas(int partitionId, int gatewayNodeId, Recipient recipient);
   }
 
   /** The term that the process {@code bootId} followed at a forwarded read. */

@@ -38,6 +38,7 @@ final class EchoChannel {
   private final int peerNodeId;
   private final AtomicBoolean isRequestQueued = new AtomicBoolean();
   private @Nullable Request receivedRequest;
+  private boolean hasSentRequest;
   private boolean isSubscribed;
   private long receivedTimestamp;
   private long echoedTimestamp;
@@ -73,7 +74,8 @@ final class EchoChannel {
     boolean wasRequestQueued = isRequestQueued.getAndSet(false);
     long timestamp = context.getClock().nextTimestamp();
     PeerEchoes.Peer peer = context.getPeerEchoes().findPeer(peerNodeId);
-    if (peer != null && (wasRequestQueued || peer.needsRequest())) {
+    if (peer != null && (wasRequestQueued || !hasSentRequest || peer.needsRequest())) {
+      hasSentRequest = true;
       appendEnvelope(frame, Request.TOPIC, peer.createRequest(timestamp));
     }
     if (receivedRequest != null || (isSubscribed && echoedTimestamp < receivedTimestamp)) {

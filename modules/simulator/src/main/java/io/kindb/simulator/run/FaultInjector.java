@@ -90,6 +90,11 @@ final class FaultInjector {
       cluster.callAdmin(
           new AdminRequest.Configure(null, null, /* deadNodeTimeoutSeconds= */ 5, null, null));
     }
+    if (simulation.getSeed() % 7 == 2
+        && cluster.getMachine(0).getMaxClusterVersion() >= ClusterVersion.LATEST) {
+      statistics.countEvent("read leases");
+      cluster.callAdmin(AdminRequest.Configure.setReadLeases(true));
+    }
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
     scheduleFault(random.nextInt(500, 5_000));

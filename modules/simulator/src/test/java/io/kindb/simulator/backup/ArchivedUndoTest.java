@@ -187,8 +187,7 @@ class ArchivedUndoTest extends TwoClientTestBase {
   }
 
   private void setRetention(int seconds) {
-    simulation.await(
-        cluster.callAdmin(new AdminRequest.Configure(null, null, null, null, null, seconds)));
+    simulation.await(cluster.callAdmin(AdminRequest.Configure.setUndoRetention(seconds)));
     simulation.runFor(3_000);
   }
 

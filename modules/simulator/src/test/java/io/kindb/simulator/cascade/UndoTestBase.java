@@ -14,8 +14,7 @@ abstract class UndoTestBase extends TwoClientTestBase {
   }
 
   void setRetention(int seconds) {
-    simulation.await(
-        cluster.callAdmin(new AdminRequest.Configure(null, null, null, null, null, seconds)));
+    simulation.await(cluster.callAdmin(AdminRequest.Configure.setUndoRetention(seconds)));
     simulation.runFor(3_000);
   }
 

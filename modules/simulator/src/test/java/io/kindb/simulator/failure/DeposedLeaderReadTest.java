@@ -3,6 +3,7 @@ package io.kindb.simulator.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.RowCodec;
+import io.kindb.control.AdminRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.replication.ReadQuorum;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that the gateway confirms by echoes, at a leader that has a successor or soon gets one. */
@@ -41,8 +43,9 @@ class DeposedLeaderReadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id = %d", "tag = -%d"})
-  void resumedLeaderReturnsNoOutdatedRow(String condition) {
+  @CsvSource({"id = %d, false", "tag = -%d, false", "tag = -%d, true"})
+  void resumedLeaderReturnsNoOutdatedRow(String condition, boolean hasReadLeases) {
+    simulation.await(cluster.callAdmin(AdminRequest.Configure.setReadLeases(hasReadLeases)));
     for (int nodeIndex = 1; nodeIndex < NODE_COUNT; nodeIndex++) {
       simulation.runFor(20_000);
       // Each event loop learns the leaders and their clocks, so that no validation follows a read.

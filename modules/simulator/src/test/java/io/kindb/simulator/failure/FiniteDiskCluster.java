@@ -37,7 +37,7 @@ final class FiniteDiskCluster {
   }
 
   void disableUndo() {
-    callAdmin(new AdminRequest.Configure(null, null, null, null, null, 0));
+    callAdmin(AdminRequest.Configure.setUndoRetention(0));
   }
 
   void startDecommission(int nodeIndex) {
