@@ -19,11 +19,20 @@ import java.util.Set;
 final class AdvisoryLockWorkload implements Workload {
   private static final int MAX_HOLD_MILLIS = 1_500;
 
+  /**
+   * A pause after the confirmation of the lock leaves only the commit's condition to stop a write.
+   */
+  private static final int PAUSE_PERCENT = 25;
+
+  private final FaultInjector faults;
+  private final Choices choices;
   private final RunStatistics statistics;
   private final Set<Long> acknowledgedValues = new HashSet<>();
   private long maxAcknowledgedValue;
 
-  AdvisoryLockWorkload(RunStatistics statistics) {
+  AdvisoryLockWorkload(FaultInjector faults, Choices choices, RunStatistics statistics) {
+    this.faults = faults;
+    this.choices = choices;
     this.statistics = statistics;
   }
 
@@ -73,7 +82,13 @@ final class AdvisoryLockWorkload implements Workload {
     long value = getValue(read) + 1;
     return client
         .pause(MAX_HOLD_MILLIS)
-        .then(_ -> client.execute("UPDATE guarded_counter SET value = " + value))
+        .then(
+            _ -> {
+              if (choices.drawChance(PAUSE_PERCENT)) {
+                faults.scheduleGatewayPause(client);
+              }
+              return client.execute("UPDATE guarded_counter SET value = " + value);
+            })
         .map(
             result -> {
               if (isSuccess(result)) {

@@ -129,6 +129,14 @@ final class FaultInjector {
         random.nextLong(baseConditions.maxDelayMicros() * 15 / 1_000), this::injectFault);
   }
 
+  /**
+   * If {@code client} is connected to a gateway, pauses that during the client's next statement.
+   */
+  void scheduleGatewayPause(Client client) {
+    gatewayFaults.scheduleImminentPause(
+        client.getNodeIndex(), 2 + baseConditions.maxDelayMicros() * 5 / 1_000);
+  }
+
   /** A late duplicate of a refused decommission can stop its node at any time. */
   boolean mayStop(int nodeIndex) {
     return nodeIndex == decommissionedIndex;

@@ -54,6 +54,24 @@ final class GatewayFaultInjector {
     }
   }
 
+  /** Pauses the gateway of a statement that is about to be sent, for long enough to be removed. */
+  void scheduleImminentPause(int sqlNodeIndex, long maxDelayMillis) {
+    int index = sqlNodeIndex - cluster.getNodeCount();
+    if (index < 0) {
+      return;
+    }
+    SimulatedGateway gateway = cluster.listGateways().get(index);
+    simulation.schedule(
+        random.nextLong(maxDelayMillis),
+        () -> {
+          if (!stopped && gateway.isReady()) {
+            statistics.countEvent("gateway: pause during a statement");
+            gateway.getMachine().pause();
+            simulation.schedule(MAX_FAULT_MILLIS, () -> recoverGateway(gateway));
+          }
+        });
+  }
+
   /** Ends all faults and starts every gateway. */
   void stop() {
     stopped = true;

@@ -30,7 +30,7 @@ final class WorkloadMix {
       workloads.add(new TransferWorkload(choices.random(), statistics));
       workloads.add(new CounterWorkload(cluster, faults, statistics));
       if (!cluster.listGateways().isEmpty()) {
-        workloads.add(new AdvisoryLockWorkload(statistics));
+        workloads.add(new AdvisoryLockWorkload(faults, choices, statistics));
       }
       if (choices.drawChance(70)) {
         workloads.add(new TenantWorkload(cluster, faults, statistics));

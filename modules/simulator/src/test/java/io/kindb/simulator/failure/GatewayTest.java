@@ -3,6 +3,7 @@ package io.kindb.simulator.failure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
@@ -18,6 +19,7 @@ import io.kindb.simulator.cluster.SimulatedGateway;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -181,7 +183,19 @@ class GatewayTest {
       List<SimulatedNode> machines =
           List.of(large.getMachine(leaderIndex), large.getMachine((leaderIndex + 1) % 5));
       machines.forEach(SimulatedNode::pause);
-      large.getSimulation().runFor(2 * REMOVAL_DEADLINE_MILLIS);
+      var heardIds = new HashSet<Integer>();
+      large
+          .getSimulation()
+          .setCallObserver(
+              (machine, sourceNodeId, request, _) -> {
+                if (request instanceof MetadataRequest.Watch
+                    && large.getNode(machine.getIndex()).isMetadataLeader()) {
+                  heardIds.add(sourceNodeId);
+                }
+              });
+      large.getSimulation().runFor(5_000);
+      assertThat(heardIds).as("heard with a margin of 2 s").containsAll(nodeIds);
+      large.getSimulation().runFor(REMOVAL_DEADLINE_MILLIS);
       machines.forEach(SimulatedNode::resume);
       large.getSimulation().runFor(REMOVAL_DEADLINE_MILLIS / 2);
     }
