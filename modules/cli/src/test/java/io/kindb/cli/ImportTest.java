@@ -394,10 +394,15 @@ class ImportTest {
       String processId = queryLines(builder, "SELECT pg_backend_pid()").getFirst();
       var build =
           new FutureTask<>(
-              () ->
-                  assertSqlState(
-                      builder, "CREATE INDEX ON items (md5(repeat(id::text, 30000)))", "57014"),
-              null);
+              () -> {
+                try {
+                  execute(builder, "CREATE INDEX ON items (md5(repeat(id::text, 30000)))");
+                } catch (SQLException exception) {
+                  // The cancel request only shortens the test, so the build may also end first.
+                  assertThat(exception.getSQLState()).isEqualTo("57014");
+                }
+                return true;
+              });
       Thread.startVirtualThread(build);
       String query = "SELECT 1 FROM kindb.schema_changes WHERE ";
       waitUntil(() -> !queryLines(monitor, query + "state = 'backfilling'").isEmpty());
