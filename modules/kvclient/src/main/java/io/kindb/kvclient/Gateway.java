@@ -1,8 +1,6 @@
 package io.kindb.kvclient;
 
 import io.kindb.catalog.Schema;
-import io.kindb.kvclient.read.ContendedRanges;
-import io.kindb.kvclient.read.SharedRangeBarriers;
 import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
@@ -55,7 +53,7 @@ public record Gateway(
         new LockRegistry(loop, router, runtime.getFollowedTerms()),
         roundMonitor,
         new SharedBarriers(loop, router, cluster, roundMonitor),
-        new SharedRangeBarriers(),
+        new SharedRangeBarriers(loop, router),
         new ContendedRanges(loop),
         new ClosedTimestamps(),
         new AtomicInteger(),

@@ -1,16 +1,12 @@
 package io.kindb.kvclient;
 
 import io.kindb.catalog.Keys;
-import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
-import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.FollowedTerms;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Parallel;
@@ -19,11 +15,8 @@ import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.WorkPriority;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +24,6 @@ import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +49,6 @@ public final class PartitionRouter {
   private final CancellableWaits cancellableWaits;
   private final Network network;
   private final ClusterView cluster;
-  private final FollowedTerms followedTerms;
   private final PriorityDispatcher requestDispatcher;
 
   /** Paces the frames of batched steps. Its delays exclude the work of the steps. */
@@ -70,6 +61,7 @@ public final class PartitionRouter {
   private final SlowRequestLog slowRequestLog = new SlowRequestLog();
   private final NodeClocks nodeClocks;
   private final ReadConfirmer readConfirmer;
+  private final LoopScanner loopScanner;
   private final ForwardedRows forwardedRows;
   private final RouteRefresher routeRefresher;
   private final IntConsumer redirectListener = this::refreshRoutes;
@@ -88,7 +80,7 @@ public final class PartitionRouter {
   public PartitionRouter(EventLoop loop, NodeRuntime runtime, ClusterView cluster) {
     network = runtime.getNetwork();
     readConfirmer = new ReadConfirmer(loop, runtime, cluster);
-    followedTerms = runtime.getFollowedTerms();
+    loopScanner = new LoopScanner(loop, runtime, cluster, readConfirmer, this::getBatcher);
     this.loop = loop;
     cancellableWaits = new CancellableWaits(loop);
     this.cluster = cluster;
@@ -370,63 +362,8 @@ public final class PartitionRouter {
     return nodeClocks;
   }
 
-  /**
-   * Yields the first {@code limit} keys that {@code scan} has in all partitions, or fewer; with a
-   * {@code projection}, the results of the nodes' loops. Yields nothing if a partition cannot
-   * answer at once; the caller then asks each by itself.
-   */
-  public Promise<Optional<PartitionResponse.Page>> sendMergedScan(
-      PartitionRequest.Scan scan,
-      int limit,
-      @Nullable RowProjection projection,
-      int partitionCount) {
-    List<Integer> partitionIds = IntStream.rangeClosed(1, partitionCount).boxed().toList();
-    if (!partitionIds.stream().allMatch(id -> acceptsMergedScan(id, scan.time()))) {
-      return Promise.of(Optional.empty());
-    }
-    return sendMergedScans(scan, limit, projection, partitionIds, /* allowsPartialAnswers= */ false)
-        .map(answers -> answers.stream().map(MergedScan.Answer::page).toList())
-        .map(pages -> Optional.ofNullable(MergedScan.mergePages(pages, scan.descending(), limit)));
-  }
-
-  /** Returns whether the partition has a presumed leader whose node answers batches. */
-  public boolean acceptsMergedScan(int partitionId, ReadTime time) {
-    PartitionRoute route = getRoute(partitionId);
-    int nodeId = route.getLastLeaderNodeId();
-    return !route.isLeaderMissing()
-        && nodeId != Network.NO_NODE
-        && getBatcher(nodeId).acceptsMergedScan(time);
-  }
-
-  /** Yields answers that each of {@code partitionIds} is part of, or is omitted from. */
-  public Promise<List<MergedScan.Answer>> sendMergedScans(
-      PartitionRequest.Scan scan,
-      int limit,
-      @Nullable RowProjection projection,
-      List<Integer> partitionIds,
-      boolean allowsPartialAnswers) {
-    var partitionsByNodeId = new Int2ObjectLinkedOpenHashMap<IntList>();
-    for (int partitionId : partitionIds) {
-      int nodeId =
-          acceptsMergedScan(partitionId, scan.time())
-              ? getRoute(partitionId).getLastLeaderNodeId()
-              : Network.NO_NODE;
-      partitionsByNodeId.computeIfAbsent(nodeId, _ -> new IntArrayList()).add(partitionId);
-    }
-    requestCount += partitionIds.size();
-    var answers = new ArrayList<Promise<List<MergedScan.Answer>>>();
-    partitionsByNodeId.forEach(
-        (nodeId, ledIds) ->
-            answers.add(
-                nodeId == Network.NO_NODE
-                    ? Promise.of(List.of(MergedScan.Answer.omitAll(ledIds)))
-                    : startLongRead(
-                        nodeId,
-                        () ->
-                            getBatcher(nodeId)
-                                .sendMergedScans(
-                                    scan, limit, projection, ledIds, allowsPartialAnswers))));
-    return Promise.all(answers).map(lists -> lists.stream().flatMap(List::stream).toList());
+  public LoopScanner getLoopScanner() {
+    return loopScanner;
   }
 
   /** Follows {@code wait}, but fails soon after {@code cancellationCheck} begins to throw. */
@@ -550,7 +487,6 @@ public final class PartitionRouter {
               loop,
               nodeId,
               getActivity(nodeId),
-              followedTerms,
               nodeClocks,
               readConfirmer,
               item -> sendOrRefuse(item.partitionId(), item.request()));

@@ -24,13 +24,16 @@ import io.kindb.partition.leader.lock.HolderMonitor;
 import io.kindb.partition.leader.log.PartitionBase;
 import io.kindb.partition.leader.log.RetentionClock;
 import io.kindb.partition.leader.read.BatchReader;
-import io.kindb.partition.leader.read.ClockExchanger;
+import io.kindb.partition.leader.read.LoopLeaders;
+import io.kindb.partition.leader.read.LoopScanHandler;
 import io.kindb.partition.leader.read.ReadContext;
 import io.kindb.partition.leader.read.ReadHandler;
+import io.kindb.partition.leader.read.SnapshotBarriers;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.CommitPermitRequest;
 import io.kindb.partition.protocol.ForwardedRead;
 import io.kindb.partition.protocol.LeaderQuery;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -129,6 +132,7 @@ public final class PartitionHost implements StateMachine.Factory {
     CascadeThresholds loopThresholds =
         thresholds.limitMemory(
             runtime.getMemoryBudget().getCapacityBytes() / CASCADE_MEMORY_DIVISOR / loopCount);
+    var leaders = new LoopLeaders(loop, this::listReadHandlers);
     context =
         new LoopContext(
             loop,
@@ -137,6 +141,7 @@ public final class PartitionHost implements StateMachine.Factory {
             services.catalogRefresher,
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new ClockHistory(loop, runtime.getClock()),
+            leaders,
             new LongAdder());
     retentionClock = new RetentionClock(runtime, loop);
     reads =
@@ -144,7 +149,8 @@ public final class PartitionHost implements StateMachine.Factory {
             runtime,
             new PinRegistry(loop, readAdmission),
             readAdmission,
-            new ClockExchanger(loop, runtime));
+            new SnapshotBarriers(context),
+            leaders);
     cascades =
         new CascadeContext(
             services.cascadeExecutor,
@@ -176,7 +182,9 @@ public final class PartitionHost implements StateMachine.Factory {
             RequestBatch.SERVICE,
             new RequestBatchHandler(loop.getMessenger(), runtime.getNetwork()));
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
-    loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
+    loop.getMessenger().serve(LoopScan.SERVICE, (_, scan) -> handleLoopScan(scan));
+    loop.getMessenger()
+        .serve(MergedScan.SERVICE, (_, scan) -> Promise.of(scan.createAnswer(loopCount)));
     loop.getMessenger().serve(LeaderQuery.SERVICE, (_, _) -> Promise.of(listLeaderNodeIds()));
     var commitPermits = new CommitPermitTable(runtime.getMemoryBudget());
     loop.getMessenger()
@@ -415,9 +423,15 @@ public final class PartitionHost implements StateMachine.Factory {
             });
   }
 
-  private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {
-    return new MergedScanner(context.loop(), sourceNodeId, request, this::findLeader)
-        .answerScan(batch -> handleBatch(sourceNodeId, batch));
+  private Promise<LoopScan.Answer> handleLoopScan(LoopScan request) {
+    context.loop().getScheduler().recordForegroundRequest();
+    return Promise.start(() -> LoopScanHandler.answerScan(context, reads, request));
+  }
+
+  private List<ReadHandler> listReadHandlers() {
+    var handlers = new ArrayList<ReadHandler>();
+    visitLeaders(leader -> handlers.add(leader.getReadHandler()));
+    return handlers;
   }
 
   private @Nullable ReadHandler startBatchedRead(int partitionId) {
@@ -457,6 +471,7 @@ public final class PartitionHost implements StateMachine.Factory {
     context.historyBudget().advanceTick();
     retentionClock.handleTick();
     reads.pins().removeIdlePins();
+    reads.leaders().handleTick();
     context.clockHistory().sampleClock();
     cascades.lockWaits().handleTick();
     cascades.tombstoneBudget().handleTick();

@@ -135,9 +135,8 @@ final class PartitionLeader {
   private void adoptHandover(Effect.HandOverHistory handover) {
     leadership.history.adoptImage(handover.history());
     // Any effect invalidates the handover on the other replicas.
-    reads
-        .getBarriers()
-        .adoptImage(handover.barriers(), leadership.replicateEffect(Effect.Cleanup.createEmpty()));
+    reads.adoptBarriers(
+        handover.barriers(), leadership.replicateEffect(Effect.Cleanup.createEmpty()));
   }
 
   /** The response completes with {@code NotLeader} if leadership ends first. */

@@ -201,7 +201,11 @@ final class PartitionReplica implements StateMachine {
     leader = new PartitionLeader(host, replica, getState(), this::applyEffect, this::replaceLeader);
     leader.start(handover);
     servingStart = leader == null ? Promise.done() : leader.awaitInheritedBarriers();
-    servingStart.onValue(_ -> endElectionWait());
+    servingStart.onValue(
+        _ -> {
+          host.getReadContext().leaders().recordRosterChange();
+          endElectionWait();
+        });
   }
 
   /** Discards a leader whose handler has failed. The next one starts from the replicated state. */
@@ -225,9 +229,15 @@ final class PartitionReplica implements StateMachine {
     PartitionLeader previous = leader;
     leader = null;
     if (previous != null) {
+      host.getReadContext().leaders().recordLeaderLoss();
       previous.close();
       preparedBudget.resetReplica(state);
     }
+  }
+
+  @Override
+  public void onReadQuorumChanged() {
+    host.getReadContext().leaders().recordRosterChange();
   }
 
   @Override

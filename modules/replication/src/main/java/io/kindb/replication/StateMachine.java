@@ -52,6 +52,9 @@ public interface StateMachine {
    */
   void onLeadershipLost();
 
+  /** An earlier result of {@link Replica#findReadQuorum} is outdated. It must not be called yet. */
+  default void onReadQuorumChanged() {}
+
   /** The replica now follows the leader of {@code term}, or none if that is 0. */
   default void onFollowedTermChanged(long term) {}
 

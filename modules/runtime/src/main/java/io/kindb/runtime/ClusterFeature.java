@@ -27,6 +27,9 @@ public enum ClusterFeature {
    */
   LOCKED_BACKFILLS(7),
 
+  /** An event loop answers for all partitions that it leads. Until then, each is asked alone. */
+  LOOP_SCANS(7),
+
   /** A barrier covers key ranges. Until then, a contended statement takes a global snapshot. */
   RANGE_BARRIERS(7),
 

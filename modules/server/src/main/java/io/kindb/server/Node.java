@@ -16,6 +16,7 @@ import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.read.BarrierTimestamp;
+import io.kindb.kvclient.read.RangeBarrier;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.PartitionHost;
@@ -130,7 +131,7 @@ public final class Node implements AutoCloseable {
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       partitionHosts.getLast().setReplicaSelector(gateway.router().getForwardedRows());
       gateway.sharedBarriers().serveRequests(BarrierTimestamp.createRunner(gateway));
-      gateway.rangeBarriers().serveRequests(gateway);
+      gateway.rangeBarriers().serveRequests(RangeBarrier.createRunner(gateway));
       engines.add(
           sql.createEngine(
               gateway,

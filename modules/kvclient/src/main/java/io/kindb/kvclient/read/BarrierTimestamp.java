@@ -5,25 +5,27 @@ import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.LoopScanner;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RoundMonitor;
 import io.kindb.kvclient.SharedBarriers;
 import io.kindb.partition.protocol.BarrierArbiter;
 import io.kindb.partition.protocol.BarrierScope;
-import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TableScope;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +74,9 @@ public final class BarrierTimestamp {
   private boolean isDebtReported;
 
   private @Nullable TableScope tables;
+
+  /** The partitions that have been asked by themselves to open the current barrier. */
+  private final Set<Integer> singleIds = new TreeSet<>();
 
   private final List<Integer> expiredPartitionIds = new ArrayList<>(0);
 
@@ -135,6 +140,7 @@ public final class BarrierTimestamp {
     long startMillis = gateway.loop().getMonotonicMillis();
     isDebtReported = false;
     expiredPartitionIds.clear();
+    singleIds.clear();
     return runRound(
             new ReadTime.OpenBarrier(
                 id, timeoutMillis, recordsTombstones, arbiter, BarrierScope.GLOBAL, tables))
@@ -179,28 +185,24 @@ public final class BarrierTimestamp {
     }
   }
 
-  /** Closes the barrier in the background, also after a cancellation or a restart. */
+  /**
+   * Closes the barrier in the background, also after a cancellation or a restart. If many
+   * partitions have opened it alone, those wait for its timeout.
+   */
   private void abandonBarrier(TransactionId id) {
-    sendMergedRound(
-            listPartitionIds(), new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()))
-        .reportDefect(gateway.loop(), "closing an abandoned barrier");
+    var close = new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp());
+    scanLoops(close).reportDefect(gateway.loop(), "closing an abandoned barrier");
+    if (singleIds.size() <= Parallel.WINDOW) {
+      singleIds.forEach(
+          partitionId -> gateway.router().sendRead(partitionId, createRequest(close)));
+    }
   }
 
-  private List<Integer> listPartitionIds() {
-    return IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList();
-  }
-
-  private Promise<List<MergedScan.Answer>> sendMergedRound(
-      List<Integer> partitionIds, ReadTime time) {
+  private Promise<LoopScanner.Result> scanLoops(ReadTime time) {
     byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
-    return gateway
-        .router()
-        .sendMergedScans(
-            new KeyRange(key, key, false, 0).createScan(sender.getTag(), time, 1, UNRESERVED_BYTES),
-            1,
-            null,
-            partitionIds,
-            /* allowsPartialAnswers= */ true);
+    PartitionRequest.Scan scan =
+        new KeyRange(key, key, false, 0).createScan(sender.getTag(), time, 1, UNRESERVED_BYTES);
+    return gateway.router().getLoopScanner().scanLoops(scan, null, sender.getPartitionCount());
   }
 
   /**
@@ -210,41 +212,52 @@ public final class BarrierTimestamp {
    */
   private Promise<Long> runRound(ReadTime time) {
     sender.throwIfCancelled();
-    var slowIds = new ArrayList<Integer>();
-    var fastIds = new ArrayList<Integer>();
-    for (int id : listPartitionIds()) {
-      boolean isSlow =
-          !(time instanceof ReadTime.CloseBarrier) && !gateway.router().acceptsMergedScan(id, time);
-      (isSlow ? slowIds : fastIds).add(id);
-    }
+    List<Integer> slowIds =
+        time instanceof ReadTime.CloseBarrier
+            ? List.of()
+            : gateway
+                .router()
+                .getLoopScanner()
+                .getLastOmittedIds()
+                .intStream()
+                .filter(id -> gateway.router().findRequestBatchNodeId(id) == Network.NO_NODE)
+                .boxed()
+                .toList();
+    singleIds.addAll(slowIds);
     Promise<Long> round =
-        askEachPartition(slowIds, time, 0).then(timestamp -> askEachLoop(fastIds, time, timestamp));
+        askEachPartition(slowIds, time, 0).then(timestamp -> askEachLoop(time, timestamp));
     return gateway.roundMonitor().monitorRound(round);
   }
 
-  /** As {@link #askEachPartition}, which only the partitions that an answer omits still need. */
-  private Promise<Long> askEachLoop(List<Integer> partitionIds, ReadTime time, long minTimestamp) {
-    return sendMergedRound(partitionIds, time)
+  /** A loop neither closes a barrier that a partition has opened alone, nor knows of its expiry. */
+  private Promise<Long> askEachLoop(ReadTime time, long minTimestamp) {
+    return scanLoops(time)
         .then(
-            answers -> {
-              long timestamp = minTimestamp;
-              var omittedIds = new ArrayList<Integer>();
-              for (MergedScan.Answer answer : answers) {
-                omittedIds.addAll(answer.omittedIds());
-                if (answer.page() != null) {
-                  sender.recordConfirmation();
-                  isDebtReported |= time instanceof ReadTime.CloseBarrier;
-                  gateway.roundMonitor().recordDebt(answer.barrierDebtMillis());
-                  timestamp = Math.max(timestamp, answer.page().timestamp());
-                }
+            result -> {
+              if (result.pages() == null) {
+                return Promise.of(EXPIRED);
               }
+              long timestamp = minTimestamp;
+              for (PartitionResponse.Page page : result.pages()) {
+                sender.recordConfirmation();
+                isDebtReported |= time instanceof ReadTime.CloseBarrier;
+                timestamp = Math.max(timestamp, page.timestamp());
+              }
+              gateway.roundMonitor().recordDebt(result.barrierDebtMillis());
               // Their fences have probably refused, and a slow partition would say so late.
-              if (!omittedIds.isEmpty()
+              if (!result.omittedIds().isEmpty()
                   && gateway.cluster().getSchemas().getLatestVersion()
                       > sender.getTag().version()) {
                 throw new RetryException(RetryException.Reason.STALE_CATALOG);
               }
-              return askEachPartition(omittedIds, time, timestamp);
+              var omittedIds = new TreeSet<>(result.omittedIds());
+              if (time instanceof ReadTime.CloseBarrier) {
+                omittedIds.addAll(singleIds);
+              } else {
+                omittedIds.removeAll(singleIds);
+                singleIds.addAll(omittedIds);
+              }
+              return askEachPartition(List.copyOf(omittedIds), time, timestamp);
             });
   }
 

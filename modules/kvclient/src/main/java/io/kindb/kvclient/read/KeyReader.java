@@ -23,6 +23,7 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -414,7 +414,7 @@ public final class KeyReader {
       boolean isFirst = ranges.isEmpty();
       ranges.addScan(range, limit);
       if (isFirst && gateway.contendedRanges().containsRange(range.startKey())) {
-        requireNonNull(snapshot).requireBarrier();
+        requireNonNull(snapshot).expectContention();
       }
     }
   }
@@ -490,44 +490,28 @@ public final class KeyReader {
   }
 
   /**
-   * Reads up to {@code limit} first keys of a range that spans all partitions. With a projection,
-   * the page is valid only if it ends the range, and is read only at an uncertain snapshot. Yields
-   * nothing if it needs a restart, a long wait or a pin.
+   * Reads up to {@code limit} first keys of a range that spans all partitions, or with {@link
+   * LoopScan#ALL_KEYS} all of them. Yields nothing if each partition must be scanned by itself.
    */
   Promise<Optional<PartitionResponse.Page>> readFirstKeys(KeyRange range, int limit) {
     if (scannedPartitionIds != null || snapshot == null || sender.isRestarted()) {
       return Promise.of(Optional.empty());
     }
     recordRequestedScan(range, limit);
-    if (beginUncertainScan()) {
-      recorder.recordRequest(KeyCodec.ANY_PARTITION);
-      return snapshot.hasTimestamp()
-          ? sendMergedScan(range, limit, snapshot.getReadTime(KeyCodec.ANY_PARTITION))
+    countReads(1);
+    Promise<Unit> timestamp = beginUncertainScan() ? Promise.done() : requireGlobalTimestamp();
+    return timestamp.then(
+        _ -> {
+          recorder.recordRequest(KeyCodec.ANY_PARTITION);
+          return snapshotReader
+              .scanAllPartitions(range, limit)
               .map(
                   result -> {
                     result.ifPresent(
                         page -> recorder.recordPage(range, limit, UNRESERVED_BYTES, page));
                     return result;
-                  })
-          : Promise.of(Optional.empty());
-    }
-    if (range.projection() != null) {
-      return Promise.of(Optional.empty());
-    }
-    return requireGlobalTimestamp()
-        .then(
-            _ ->
-                sendMergedScan(
-                    range,
-                    limit,
-                    new ReadTime.Snapshot(
-                        snapshot.getTimestamp(), ReadTime.Snapshot.NO_UNCERTAINTY)));
-  }
-
-  private Promise<Optional<PartitionResponse.Page>> sendMergedScan(
-      KeyRange range, int limit, ReadTime time) {
-    return sender.sendMergedScan(
-        range, time, MergingCursor.computePageSize(limit, partitionCount), limit);
+                  });
+        });
   }
 
   /** Returns whether the snapshot serves {@link #readTombstones}. */
@@ -558,7 +542,17 @@ public final class KeyReader {
   List<Integer> listScannedPartitionIds() {
     return scannedPartitionIds != null
         ? scannedPartitionIds
-        : IntStream.rangeClosed(1, partitionCount).boxed().toList();
+        : new AbstractList<>() {
+          @Override
+          public Integer get(int index) {
+            return index + 1;
+          }
+
+          @Override
+          public int size() {
+            return partitionCount;
+          }
+        };
   }
 
   private <T extends PartitionResponse.ReadResult> Promise<T> sendRead(

@@ -1,5 +1,6 @@
 package io.kindb.kvclient.read;
 
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -16,14 +17,19 @@ final class ParallelCursor implements KeyCursor {
   private static final int PARTITIONS_PER_ROUND = 128;
   private static final int MAX_KEYS_PER_ROUND = 16_384;
 
-  static final int SMALL_RANGE_KEY_COUNT = 8_192;
   private static final int MIN_PAGE_SIZE = 8;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final KeyReader reader;
+  private final KeyRange range;
   private final boolean readsRows;
   private final int maxKeysPerRound;
-  private final Deque<PartitionCursor> unfinishedCursors;
+  private final List<Integer> partitionIds;
+
+  /** Those of the first {@link #openedCount} partitions. */
+  private final Deque<PartitionCursor> unfinishedCursors = new ArrayDeque<>();
+
+  private int openedCount;
   private int roundCount;
 
   /** The size that pages need, as the last round suggests. */
@@ -36,7 +42,23 @@ final class ParallelCursor implements KeyCursor {
         range.projection() != null
             ? PARTITIONS_PER_ROUND * range.getMaxPageSize()
             : MAX_KEYS_PER_ROUND;
-    unfinishedCursors = new ArrayDeque<>(PartitionCursor.openAll(reader, range));
+    this.range = range;
+    partitionIds = reader.listScannedPartitionIds();
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return countUnfinishedPartitions() == 0;
+  }
+
+  private int countUnfinishedPartitions() {
+    return unfinishedCursors.size() + partitionIds.size() - openedCount;
+  }
+
+  /** As {@link #fetchKeys}, but yields an empty list if the next round finds no key. */
+  Promise<List<KeyValue>> fetchRound(int expectedCount) {
+    var keys = new ArrayList<KeyValue>();
+    return isExhausted() ? Promise.of(keys) : readNextRound(expectedCount, keys).map(_ -> keys);
   }
 
   @Override
@@ -44,7 +66,7 @@ final class ParallelCursor implements KeyCursor {
     var keys = new ArrayList<KeyValue>();
     return Promise.repeatWhile(
             () ->
-                unfinishedCursors.isEmpty()
+                isExhausted()
                     ? Promise.of(false)
                     : readNextRound(expectedCount, keys).map(_ -> keys.isEmpty()))
         .map(_ -> keys);
@@ -60,20 +82,23 @@ final class ParallelCursor implements KeyCursor {
       int partitionCount = Math.min(PARTITIONS_PER_ROUND, 1 << Math.min(2 * roundCount, 16));
       return readRound(partitionCount, expectedCount, keys);
     }
-    int cursorCount = unfinishedCursors.size();
+    int cursorCount = countUnfinishedPartitions();
     if (first && reader.beginUncertainScan()) {
-      return readRound(cursorCount, Math.min(SMALL_RANGE_KEY_COUNT, expectedCount), keys)
-          .then(
-              _ -> unfinishedCursors.isEmpty() ? Promise.done() : reader.requireGlobalTimestamp());
+      return readRound(cursorCount, Math.min(LoopScan.SMALL_RANGE_KEY_COUNT, expectedCount), keys)
+          .then(_ -> isExhausted() ? Promise.done() : reader.requireGlobalTimestamp());
     }
-    reader.getWindow().recordRows(SMALL_RANGE_KEY_COUNT);
+    reader.getWindow().recordRows(LoopScan.SMALL_RANGE_KEY_COUNT);
     return reader
         .requireGlobalTimestamp()
         .then(_ -> readRound(PARTITIONS_PER_ROUND, Math.min(expectedCount, maxKeysPerRound), keys));
   }
 
   private Promise<Unit> readRound(int partitionCount, int keyCount, List<KeyValue> keys) {
-    int cursorCount = Math.min(partitionCount, unfinishedCursors.size());
+    int cursorCount = Math.min(partitionCount, countUnfinishedPartitions());
+    while (unfinishedCursors.size() < cursorCount) {
+      unfinishedCursors.add(
+          new PartitionCursor(reader, range.withPartition(partitionIds.get(openedCount++))));
+    }
     int pageSize = Math.max(MIN_PAGE_SIZE, keyCount / cursorCount);
     ReadWindow window = reader.getWindow();
     int roundBytes =

@@ -7,6 +7,7 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.SharedRangeBarriers;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RangeBarrierRequest;
@@ -38,7 +39,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>It closes with a timestamp above all these clocks, and reads the rows.
  * </ol>
  */
-final class RangeBarrier {
+public final class RangeBarrier {
+  /** The time for which a slow partition or a dead reader delays the commits of the ranges. */
+  private static final long INITIAL_TIMEOUT_MILLIS = 500;
+
+  /** Each doubles the timeout. The last one stays below that of a waiting commit. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
   /** Further rows of entries stay outside the barrier. */
   private static final int MAX_ROW_COUNT = 4_096;
 
@@ -59,7 +66,7 @@ final class RangeBarrier {
   private final List<PartitionResponse.Page> pages;
   private boolean isExpired;
 
-  RangeBarrier(Gateway gateway, RangeBarrierRequest request, long timeoutMillis) {
+  private RangeBarrier(Gateway gateway, RangeBarrierRequest request, long timeoutMillis) {
     this.gateway = gateway;
     this.request = request;
     this.timeoutMillis = timeoutMillis;
@@ -68,15 +75,36 @@ final class RangeBarrier {
     pages = Arrays.asList(new PartitionResponse.Page[request.scans().size()]);
   }
 
+  /** The runner yields {@link Answer#FAILED} if the barrier has expired in each of its attempts. */
+  public static SharedRangeBarriers.Runner createRunner(Gateway gateway) {
+    return (request, instantListener) -> runAttempt(gateway, request, 0, instantListener);
+  }
+
+  private static Promise<Answer> runAttempt(
+      Gateway gateway, RangeBarrierRequest request, int attemptIndex, Runnable instantListener) {
+    var barrier = new RangeBarrier(gateway, request, INITIAL_TIMEOUT_MILLIS << attemptIndex);
+    return Promise.start(barrier::open)
+        .then(
+            _ -> {
+              instantListener.run();
+              return barrier.close();
+            })
+        .then(
+            answer ->
+                answer.timestamp() != 0 || attemptIndex + 1 == MAX_ATTEMPT_COUNT
+                    ? Promise.of(answer)
+                    : runAttempt(gateway, request, attemptIndex + 1, instantListener));
+  }
+
   /** Completes before the snapshot's instant. */
-  Promise<Unit> open() {
+  private Promise<Unit> open() {
     return abandonOnFailure(
         openRanges(request.rowKeys(), request.scans())
             .then(_ -> openRanges(listRowsOfEntries(), List.of())));
   }
 
   /** Yields {@link Answer#FAILED} if the barrier has expired in some partition. */
-  Promise<Answer> close() {
+  private Promise<Answer> close() {
     return abandonOnFailure(Promise.start(this::observeParticipantClocks))
         .then(_ -> closeAndRead(gateway.clock().nextTimestamp()));
   }

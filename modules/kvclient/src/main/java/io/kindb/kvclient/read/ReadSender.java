@@ -1,8 +1,8 @@
 package io.kindb.kvclient.read;
 
-import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
-
+import io.kindb.catalog.RowProjection;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.LoopScanner;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
@@ -16,7 +16,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the read requests of one attempt. It records whether a partition has accepted the catalog
@@ -95,22 +95,10 @@ final class ReadSender {
                                 : Promise.failed(PartitionRouter.createRefusal(failure)))));
   }
 
-  /** Yields the first {@code limit} keys of all partitions, or nothing if one of them refuses. */
-  Promise<Optional<PartitionResponse.Page>> sendMergedScan(
-      KeyRange range, ReadTime time, int pageSize, int limit) {
+  Promise<LoopScanner.Result> scanLoops(
+      PartitionRequest.Scan scan, @Nullable RowProjection projection) {
     cancellationCheck.run();
-    return gateway
-        .router()
-        .sendMergedScan(
-            range.createScan(tag, time, pageSize, UNRESERVED_BYTES),
-            limit,
-            range.projection(),
-            partitionCount)
-        .map(
-            page -> {
-              versionConfirmed |= page.isPresent();
-              return page;
-            });
+    return gateway.router().getLoopScanner().scanLoops(scan, projection, partitionCount);
   }
 
   /**

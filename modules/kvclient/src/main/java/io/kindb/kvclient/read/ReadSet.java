@@ -39,8 +39,18 @@ final class ReadSet {
     }
   }
 
-  /** {@code entryKeys} is the result of an index scan, since entries have no versions. */
-  record PageRead(KeyRange range, int limit, int maxBytes, @Nullable List<byte[]> entryKeys)
+  /**
+   * A page that the statement has read.
+   *
+   * @param lastKey where it has ended, or null if it has ended the range
+   * @param entryKeys the result of an index scan, since entries have no versions
+   */
+  record PageRead(
+      KeyRange range,
+      int limit,
+      int maxBytes,
+      byte @Nullable [] lastKey,
+      @Nullable List<byte[]> entryKeys)
       implements Read {
     @Override
     public int getPartitionId() {
@@ -128,7 +138,10 @@ final class ReadSet {
         byteCount += KEY_OVERHEAD_BYTES + entryKeys.get(index).length;
       }
     }
-    addRead(new PageRead(range, limit, maxBytes, entryKeys), byteCount);
+    addRead(
+        new PageRead(
+            range, limit, maxBytes, page.hasMore() ? page.keys().getLast() : null, entryKeys),
+        byteCount);
   }
 
   /** Records that the snapshot has discarded its timestamp and its observed clocks. */

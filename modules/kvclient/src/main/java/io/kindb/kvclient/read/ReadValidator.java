@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,7 +15,7 @@ import java.util.Optional;
  * Repeats the reads of a {@link ReadSet}. {@code time} has no observed clock, so a partition
  * reports every write of the read keys that the snapshot lacks (I6).
  */
-record ReadValidator(ReadSender sender, ReadWindow window, ReadTime time) {
+record ReadValidator(ReadSender sender, ReadWindow window, ReadTime.Snapshot time) {
   /** Yields whether the results of all {@code reads} are still the newest. */
   Promise<Boolean> validateReads(List<ReadSet.Read> reads) {
     int roundSize = Parallel.WINDOW * window.getNodeFactor();
@@ -64,26 +65,33 @@ record ReadValidator(ReadSender sender, ReadWindow window, ReadTime time) {
 
   private Promise<Boolean> validatePage(ReadSet.PageRead read) {
     if (read.getPartitionId() == KeyCodec.ANY_PARTITION) {
-      return sender
-          .sendMergedScan(
-              read.range(),
-              time,
-              MergingCursor.computePageSize(read.limit(), sender.getPartitionCount()),
-              read.limit())
-          .map(page -> page.isPresent() && hasSameEntries(read, page.get()));
+      return new AllPartitionScan(sender, read.range(), time, read.limit())
+          .readPage(/* asksLeaders= */ true)
+          .map(
+              response ->
+                  response instanceof PartitionResponse.Page page && coversRead(read, page));
     }
     PartitionRequest.Read<?> request =
         read.range().createRequest(sender.getTag(), time, read.limit(), read.maxBytes());
     return window
         .runRound(read.maxBytes(), () -> sender.send(read.getPartitionId(), request))
         .map(sender::checkFence)
-        .map(
-            response ->
-                response instanceof PartitionResponse.Page page && hasSameEntries(read, page));
+        .map(response -> response instanceof PartitionResponse.Page page && coversRead(read, page));
   }
 
-  private static boolean hasSameEntries(ReadSet.PageRead read, PartitionResponse.Page page) {
+  /** The end of a page of all partitions depends on the event loops' state, and so may differ. */
+  private static boolean coversRead(ReadSet.PageRead read, PartitionResponse.Page page) {
+    Comparator<byte[]> order = read.range().getScanOrder();
+    byte[] lastKey = read.lastKey();
+    if (page.hasMore() && (lastKey == null || order.compare(page.keys().getLast(), lastKey) < 0)) {
+      return false;
+    }
     List<byte[]> entryKeys = read.entryKeys();
-    return entryKeys == null || Arrays.deepEquals(entryKeys.toArray(), page.keys().toArray());
+    return entryKeys == null
+        || Arrays.deepEquals(
+            entryKeys.toArray(),
+            page.keys().stream()
+                .filter(key -> lastKey == null || order.compare(key, lastKey) <= 0)
+                .toArray());
   }
 }

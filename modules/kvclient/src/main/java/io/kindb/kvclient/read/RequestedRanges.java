@@ -53,7 +53,7 @@ final class RequestedRanges {
       countKey(range.startKey());
       isTooLarge |= range.getPartitionId() == KeyCodec.ANY_PARTITION;
     }
-    scan.attemptKeyCount = Math.min(scan.attemptKeyCount + limit, MAX_LIMIT);
+    scan.attemptKeyCount = Math.min(scan.attemptKeyCount + Math.min(limit, MAX_LIMIT), MAX_LIMIT);
     scan.maxKeyCount = Math.max(scan.maxKeyCount, scan.attemptKeyCount);
   }
 
@@ -70,6 +70,13 @@ final class RequestedRanges {
   /** Returns whether a {@link RangeBarrier} can cover the reads. */
   boolean fitsBarrier() {
     return !isTooLarge;
+  }
+
+  /** Returns the start of the first scan, if that spans all partitions. */
+  byte @Nullable [] findFirstWideScanKey() {
+    return scans.isEmpty() || scans.getFirst().range.getPartitionId() != KeyCodec.ANY_PARTITION
+        ? null
+        : scans.getFirst().range.startKey();
   }
 
   boolean isEmpty() {

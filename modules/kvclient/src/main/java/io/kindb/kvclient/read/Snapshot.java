@@ -293,6 +293,14 @@ public final class Snapshot {
             && gateway.clusterVersion().isActive(ClusterFeature.RANGE_BARRIERS);
   }
 
+  /** Skips the attempts without a barrier, which the first scan's range would probably restart. */
+  void expectContention() {
+    if (isTimestampOpen()) {
+      requireBarrier();
+      globalTimestampRequired = readSet.getRequestedRanges().findFirstWideScanKey() != null;
+    }
+  }
+
   /** Each further barrier of the statement follows twice as many entries. */
   RangeBarrierRequest createBarrierRequest(FenceTag tag, int partitionCount) {
     return readSet.getRequestedRanges().createRequest(tag, partitionCount, 1 << ++barrierCount);
@@ -329,7 +337,7 @@ public final class Snapshot {
     pendingTimestamp = request;
   }
 
-  ReadTime getReadTime(int partitionId) {
+  ReadTime.Snapshot getReadTime(int partitionId) {
     long observedClock =
         pin != null || isSettled()
             ? ReadTime.Snapshot.NO_UNCERTAINTY
@@ -338,7 +346,7 @@ public final class Snapshot {
   }
 
   /** Returns the read time for any partition, whether or not its clock has been observed. */
-  ReadTime getUnobservedReadTime() {
+  ReadTime.Snapshot getUnobservedReadTime() {
     return new ReadTime.Snapshot(timestamp, 0);
   }
 
@@ -390,6 +398,12 @@ public final class Snapshot {
     readSet.recordRestart();
     requireBarrier();
     if (++restartCount >= (isBarrierRequired ? MAX_RESTART_COUNT : MAX_LARGE_RESTART_COUNT)) {
+      byte[] startKey = readSet.getRequestedRanges().findFirstWideScanKey();
+      if (startKey != null) {
+        gateway
+            .contendedRanges()
+            .recordBarrier(startKey, /* barrierTimestamp= */ 0, /* isContended= */ true);
+      }
       restartWithGlobalTimestamp();
     }
   }

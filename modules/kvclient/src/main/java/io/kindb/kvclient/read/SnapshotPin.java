@@ -156,6 +156,10 @@ final class SnapshotPin {
     }
   }
 
+  boolean isAcquired() {
+    return acquisition != null;
+  }
+
   /** Returns whether the pin was lazy when it became due, so that a partition may lack the rows. */
   boolean isOverdue() {
     return isDue && acquisition == null;

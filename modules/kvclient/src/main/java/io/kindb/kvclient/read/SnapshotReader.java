@@ -2,6 +2,7 @@ package io.kindb.kvclient.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
@@ -19,6 +20,7 @@ import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +142,36 @@ final class SnapshotReader {
             .recover(failure -> outliveCatalogVersion(pin, partitionId, requestFactory, failure));
   }
 
+  /** As {@link KeyReader#readFirstKeys}. */
+  Promise<Optional<PartitionResponse.Page>> scanAllPartitions(KeyRange range, int limit) {
+    Snapshot target = requireNonNull(snapshot);
+    if (sender.isRestarted()) {
+      return Promise.failed(new RetryException(Reason.READ_RESTART));
+    }
+    if (!target.hasTimestamp()) {
+      Promise<?> pending = target.getPendingTimestamp();
+      return pending == null
+          ? Promise.of(Optional.empty())
+          : pending.then(_ -> scanAllPartitions(range, limit));
+    }
+    int restartCount = target.getRestartCount();
+    SnapshotPin pin = target.getPin();
+    return new AllPartitionScan(sender, range, target.getReadTime(KeyCodec.ANY_PARTITION), limit)
+        .readPage(/* asksLeaders= */ pin == null || !pin.isAcquired())
+        .map(
+            response -> {
+              if (target.getRestartCount() != restartCount) {
+                throw new RetryException(Reason.READ_RESTART);
+              }
+              if (response instanceof PartitionResponse.Uncertain) {
+                recordResponse(target, KeyCodec.ANY_PARTITION, response);
+              }
+              return response instanceof PartitionResponse.Page page
+                  ? Optional.of(page)
+                  : Optional.empty();
+            });
+  }
+
   /** A leader that has discarded versions of a global snapshot has retained them for its pin. */
   private <T extends ReadResult> Promise<T> readUnpinned(
       Snapshot target,
@@ -182,7 +214,10 @@ final class SnapshotReader {
         target
             .measureWait(
                 Phase.PARTIAL_BARRIER,
-                sender.interruptOnCancel(gateway.rangeBarriers().requestBarrier(gateway, request)))
+                sender.interruptOnCancel(
+                    gateway
+                        .rangeBarriers()
+                        .requestBarrier(request, RangeBarrier.createRunner(gateway))))
             .map(
                 answer -> {
                   if (target.getRestartCount() != restartCount

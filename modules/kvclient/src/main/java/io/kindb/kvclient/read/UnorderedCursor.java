@@ -1,23 +1,30 @@
 package io.kindb.kvclient.read;
 
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.runtime.Promise;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
- * Scans all partitions in no particular order. A projected scan of many rows first lets the nodes
- * combine their partitions, which is all that a small range needs. A {@link ParallelCursor} serves
- * every other case.
+ * Scans all partitions in no particular order. It first lets the event loops combine their
+ * partitions, which is all that a small range needs. A {@link ParallelCursor} serves every other
+ * case. A scan that needs few keys starts with the first round of that, which suffices for a large
+ * range.
  */
 final class UnorderedCursor implements KeyCursor {
+  /** A first round that finds this many keys shows that the range is not small. */
+  private static final int MIN_DENSE_KEY_COUNT = 3;
+
   private final KeyReader reader;
   private final KeyRange range;
-  private @Nullable KeyCursor successor;
+  private final ParallelCursor successor;
+  private boolean started;
   private boolean finished;
 
   UnorderedCursor(KeyReader reader, KeyRange range) {
     this.reader = reader;
     this.range = range;
+    successor = new ParallelCursor(reader, range);
     finished = range.isEmpty();
   }
 
@@ -26,30 +33,34 @@ final class UnorderedCursor implements KeyCursor {
     if (finished) {
       return Promise.of(List.of());
     }
-    if (successor != null
-        || range.projection() == null
-        || expectedCount <= MAX_UNCERTAIN_KEY_COUNT) {
-      return fetchFromSuccessor(expectedCount);
+    if (started || range.rowTableId() == KeyRange.ENTRIES_ONLY) {
+      return successor.fetchKeys(expectedCount);
     }
-    return reader
-        .readFirstKeys(range, ParallelCursor.SMALL_RANGE_KEY_COUNT / 2)
+    started = true;
+    if (expectedCount > MAX_UNCERTAIN_KEY_COUNT) {
+      return readWholeRange(() -> successor.fetchKeys(expectedCount));
+    }
+    return successor
+        .fetchRound(expectedCount)
         .then(
-            page -> {
-              if (page.isEmpty()) {
-                return fetchFromSuccessor(expectedCount);
-              }
-              if (page.get().hasMore()) {
-                return reader.requireGlobalTimestamp().then(_ -> fetchFromSuccessor(expectedCount));
-              }
-              finished = true;
-              return Promise.of(KeyValue.listPage(page.get()));
-            });
+            keys ->
+                keys.size() >= Math.min(expectedCount, MIN_DENSE_KEY_COUNT)
+                        || successor.isExhausted()
+                    ? Promise.of(keys)
+                    : readWholeRange(
+                        () ->
+                            keys.isEmpty()
+                                ? successor.fetchKeys(expectedCount)
+                                : Promise.of(keys)));
   }
 
-  private Promise<List<KeyValue>> fetchFromSuccessor(int expectedCount) {
-    if (successor == null) {
-      successor = new ParallelCursor(reader, range);
-    }
-    return successor.fetchKeys(expectedCount);
+  private Promise<List<KeyValue>> readWholeRange(Supplier<Promise<List<KeyValue>>> fallback) {
+    return reader
+        .readFirstKeys(range, LoopScan.ALL_KEYS)
+        .then(
+            page -> {
+              finished = page.isPresent();
+              return finished ? Promise.of(KeyValue.listPage(page.get())) : fallback.get();
+            });
   }
 }

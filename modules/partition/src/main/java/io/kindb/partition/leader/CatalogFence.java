@@ -84,6 +84,13 @@ public final class CatalogFence {
     return refusal != null ? refusal : findIncompleteRelation(tag, keys, /* isWrite= */ false);
   }
 
+  /** Returns whether {@link #findReadRefusal} accepts every read of {@code tag}. */
+  public boolean acceptsAllReads(FenceTag tag) {
+    return leadership.fence.incompleteIds().isEmpty()
+        && findUnprovenIds(tag) == null
+        && findRefusal(tag) == null;
+  }
+
   /** A pinned state is not fenced, but lacks the data that the partition lacks now. */
   public PinnedState.RelationCheck createRelationCheck() {
     Schema schema = leadership.context.schemas().findLatestSchema();
@@ -211,6 +218,7 @@ public final class CatalogFence {
     Fence advanced = leadership.fence.advanceTo(requested);
     if (!advanced.equals(leadership.fence)) {
       leadership.fence = advanced;
+      leadership.context.leaderListener().recordFenceChange();
       var applied = new Promise<Unit>();
       fenceApplied = applied;
       leadership.propose(new Effect.AdvanceFence(advanced), () -> applied.complete(Unit.VALUE));

@@ -19,6 +19,7 @@ public record LoopContext(
     LongConsumer catalogRefresher,
     HistoryBudget historyBudget,
     ClockHistory clockHistory,
+    LeaderListener leaderListener,
     LongAdder fenceRefusalCount) {
   LoopContext withLoop(EventLoop newLoop) {
     return new LoopContext(
@@ -28,6 +29,7 @@ public record LoopContext(
         catalogRefresher,
         historyBudget,
         clockHistory,
+        leaderListener,
         fenceRefusalCount);
   }
 }

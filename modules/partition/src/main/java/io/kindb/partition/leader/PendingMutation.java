@@ -393,6 +393,10 @@ public final class PendingMutation {
     }
     leadership.pendingWrites.addWrites(mutation, voteTimestamp, owner);
     leadership.rangeBarriers.recordWrites(mutation.writes(), owner);
+    leadership
+        .context
+        .leaderListener()
+        .recordWrites(leadership.getPartitionId(), mutation.writes());
   }
 
   /**

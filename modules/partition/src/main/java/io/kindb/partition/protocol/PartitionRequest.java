@@ -96,8 +96,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
 
     boolean descending();
 
-    /** Returns the same scan in another partition. */
-    Scan withPartition(int partitionId);
+    /** Returns the same scan in another partition, and with another limit. */
+    Scan withPartition(int partitionId, int newLimit);
   }
 
   /**
@@ -142,14 +142,14 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
     }
 
     @Override
-    public Scan withPartition(int partitionId) {
+    public Scan withPartition(int partitionId, int newLimit) {
       return new ScanRows(
           tag,
           time,
           Keys.replacePartition(startKey, partitionId),
           Keys.replacePartition(endKey, partitionId),
           descending,
-          limit,
+          newLimit,
           maxBytes);
     }
   }
@@ -226,14 +226,14 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
     }
 
     @Override
-    public Scan withPartition(int partitionId) {
+    public Scan withPartition(int partitionId, int newLimit) {
       return new ScanEntries(
           tag,
           time,
           Keys.replacePartition(startKey, partitionId),
           Keys.replacePartition(endKey, partitionId),
           descending,
-          limit,
+          newLimit,
           rowTableId,
           maxBytes);
     }

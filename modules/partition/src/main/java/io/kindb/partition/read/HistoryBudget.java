@@ -17,6 +17,7 @@ public final class HistoryBudget {
 
   private final ArrayDeque<ChangeGroup> queue = new ArrayDeque<>();
   private final ArrayDeque<Suspension> suspensions = new ArrayDeque<>();
+  private final RecentSnapshots snapshots = new RecentSnapshots(this);
   private final long capacityBytes;
   private final long retentionTicks;
   private long usedBytes;
@@ -41,6 +42,10 @@ public final class HistoryBudget {
   /** Lets nothing expire that is unexpired now, until {@code end} completes. */
   public void suspendExpiry(Promise<?> end) {
     suspensions.add(new Suspension(tick, end));
+  }
+
+  public RecentSnapshots getSnapshots() {
+    return snapshots;
   }
 
   long getRetentionTicks() {

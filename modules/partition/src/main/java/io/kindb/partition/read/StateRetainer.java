@@ -2,7 +2,6 @@ package io.kindb.partition.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.storage.StorageSnapshot;
@@ -27,16 +26,10 @@ public final class StateRetainer implements VersionHistory.DiscardListener {
     /** Returns whether every later change of a row will reach {@link #recordAppliedChange}. */
     boolean canRetainState();
 
-    boolean hasOpenBarrier();
-
-    boolean isBarrierOpen(TransactionId id);
-
     StorageSnapshot createSnapshot();
 
     PinnedState.RelationCheck createRelationCheck();
   }
-
-  private record Barrier(TransactionId id, long openTick) {}
 
   private final VersionHistory history;
   private final HistoryBudget budget;
@@ -46,13 +39,8 @@ public final class StateRetainer implements VersionHistory.DiscardListener {
   /** In the order of their timestamps, which do not overlap. */
   private final ArrayDeque<RetainedState> states = new ArrayDeque<>(0);
 
-  /** In the order of their opening. Only the first one is known to be open. */
-  private final ArrayDeque<Barrier> barriers = new ArrayDeque<>(0);
-
   /** Each recent snapshot below this timestamp has a retained state. */
   private long uncoveredTimestamp;
-
-  private long lastSnapshotTick;
 
   public StateRetainer(
       VersionHistory history, HistoryBudget budget, PinRegistry pins, Source source) {
@@ -60,32 +48,17 @@ public final class StateRetainer implements VersionHistory.DiscardListener {
     this.budget = budget;
     this.pins = pins;
     this.source = source;
-    lastSnapshotTick = budget.getTick();
-  }
-
-  /** Must precede the opening of a barrier, whose snapshot will follow {@code clockTimestamp}. */
-  public void recordBarrier(TransactionId id, long clockTimestamp) {
-    barriers.add(new Barrier(id, budget.getTick()));
-    if (!hasSnapshotFrom(uncoveredTimestamp)) {
-      uncoveredTimestamp = clockTimestamp;
-    }
-  }
-
-  /** Records that a barrier has chosen {@code timestamp} for a snapshot. */
-  public void recordSnapshot(long timestamp) {
-    history.recordGlobalSnapshot(timestamp);
-    lastSnapshotTick = budget.getTick();
-    RetainedState state = findState(timestamp);
-    if (state != null) {
-      state.tick = lastSnapshotTick;
-    }
   }
 
   @Override
   public void retainVersions(long discardedTimestamp, long endTimestamp) {
-    long startTimestamp = Math.max(uncoveredTimestamp, history.getOldestReadableTimestamp());
+    RecentSnapshots snapshots = budget.getSnapshots();
+    long startTimestamp =
+        Math.max(
+            Math.max(uncoveredTimestamp, snapshots.getOldestTimestamp()),
+            history.getOldestReadableTimestamp());
     if (startTimestamp >= discardedTimestamp
-        || !hasSnapshotFrom(startTimestamp)
+        || !snapshots.hasSnapshotFrom(startTimestamp)
         || !source.canRetainState()) {
       return;
     }
@@ -135,26 +108,26 @@ public final class StateRetainer implements VersionHistory.DiscardListener {
 
   /** The snapshot of a slow barrier may be pinned only after the history of its time expires. */
   public void handleTick() {
-    while (!barriers.isEmpty() && !source.isBarrierOpen(barriers.getFirst().id)) {
-      barriers.removeFirst();
-    }
-    long openTick = barriers.isEmpty() ? Long.MAX_VALUE : barriers.getFirst().openTick;
-    if (budget.getTick() - openTick >= budget.getRetentionTicks() / SLOW_BARRIER_DIVISOR) {
+    RecentSnapshots.Barrier barrier = budget.getSnapshots().findOldestOpenBarrier();
+    if (barrier != null
+        && budget.getTick() - barrier.openTick()
+            >= budget.getRetentionTicks() / SLOW_BARRIER_DIVISOR) {
       retainVersions(history.getNewestTimestamp(), history.getNewestTimestamp());
     }
-    if (!states.isEmpty()) {
-      closeStates(state -> state.tick < openTick && budget.hasExpired(state.tick));
+    if (states.isEmpty()) {
+      return;
     }
+    for (RetainedState state : states) {
+      // The barrier may close just before the next tick.
+      if (barrier != null && state.endTimestamp > barrier.openTimestamp()) {
+        state.tick = budget.getTick() + 1;
+      }
+    }
+    closeStates(state -> budget.hasExpired(state.tick));
   }
 
   public void close() {
     closeStates(_ -> true);
-  }
-
-  private boolean hasSnapshotFrom(long timestamp) {
-    return source.hasOpenBarrier()
-        || (history.getNewestSnapshotTimestamp() >= timestamp
-            && !budget.hasExpired(lastSnapshotTick));
   }
 
   private @Nullable RetainedState findState(long timestamp) {

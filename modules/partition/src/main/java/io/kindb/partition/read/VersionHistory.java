@@ -60,7 +60,6 @@ public final class VersionHistory implements ChangeSource {
 
   private final long startTimestamp;
   private long oldestReadableTimestamp;
-  private long newestSnapshotTimestamp;
   private long newestTimestamp;
   private long newestBulkRemovalTimestamp;
   private long insertPeriod;
@@ -92,10 +91,6 @@ public final class VersionHistory implements ChangeSource {
     return newestBulkRemovalTimestamp;
   }
 
-  long getNewestSnapshotTimestamp() {
-    return newestSnapshotTimestamp;
-  }
-
   /**
    * Returns at least the timestamp of the write that left {@code newestValue}, which is null for an
    * absent row. This node's clock had not passed the result at that write's vote, since the votes
@@ -117,7 +112,7 @@ public final class VersionHistory implements ChangeSource {
   /** Continues the history of the previous leader. It must precede every recorded change. */
   public void adoptImage(HistoryImage image) {
     oldestReadableTimestamp = Math.min(startTimestamp, image.oldestReadableTimestamp());
-    newestSnapshotTimestamp = image.newestSnapshotTimestamp();
+    budget.getSnapshots().recordInheritedSnapshots(image.newestSnapshotTimestamp());
     image.bulkRemovals().forEach(this::addBulkRemoval);
     for (BeforeImage change : image.beforeImages()) {
       addChange(
@@ -150,7 +145,7 @@ public final class VersionHistory implements ChangeSource {
     }
     return new HistoryImage(
         oldestTimestamp,
-        newestSnapshotTimestamp,
+        budget.getSnapshots().getNewestTimestamp(),
         beforeImages.reversed(),
         List.copyOf(bulkRemovals));
   }
@@ -166,14 +161,9 @@ public final class VersionHistory implements ChangeSource {
     return changes;
   }
 
-  /** Records that a barrier has chosen {@code timestamp} for a snapshot. */
-  void recordGlobalSnapshot(long timestamp) {
-    newestSnapshotTimestamp = Math.max(newestSnapshotTimestamp, timestamp);
-  }
-
   /** Returns whether a global snapshot is still readable. Any other snapshot can restart. */
   public boolean coversGlobalSnapshot() {
-    return newestSnapshotTimestamp >= oldestReadableTimestamp;
+    return budget.getSnapshots().getNewestTimestamp() >= oldestReadableTimestamp;
   }
 
   /**

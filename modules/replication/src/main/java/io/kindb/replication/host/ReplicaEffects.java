@@ -146,6 +146,11 @@ final class ReplicaEffects implements RaftContext {
   }
 
   @Override
+  public void onReadQuorumChanged() {
+    replica.onReadQuorumChanged();
+  }
+
+  @Override
   public boolean admitTransfer() {
     return replica.admitTransfer();
   }

@@ -66,7 +66,10 @@ final class Members {
 
   /** Must follow each change of the configuration, and of a link to a member. */
   void discardReadQuorum() {
-    readQuorum = null;
+    if (readQuorum != null) {
+      readQuorum = null;
+      state.context.onReadQuorumChanged();
+    }
   }
 
   /**

@@ -71,6 +71,9 @@ public interface RaftContext {
   /** Returns the last command that a leader appends before it transfers leadership, or null. */
   byte @Nullable [] createHandoverCommand();
 
+  /** An earlier result of {@code findReadQuorum} is outdated. */
+  default void onReadQuorumChanged() {}
+
   RandomGenerator getRandom();
 
   int getClusterVersion();

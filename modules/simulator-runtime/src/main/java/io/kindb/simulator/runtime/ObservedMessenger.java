@@ -26,7 +26,7 @@ record ObservedMessenger(
           if (override != null) {
             return Promise.of(override);
           }
-          long delayMillis = simulation.drawCallDelayMillis(request);
+          long delayMillis = simulation.drawCallDelayMillis(node, request);
           Promise<R> response =
               delayMillis == 0
                   ? handler.handleRequest(sourceNodeId, request)

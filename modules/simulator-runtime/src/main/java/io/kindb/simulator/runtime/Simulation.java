@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public final class Simulation {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private CallObserver callObserver = (_, _, _, _) -> {};
   private BiConsumer<String, RuntimeException> defectListener = Simulation::throwDefect;
-  private ToLongFunction<Object> callDelay = _ -> 0;
+  private ToLongBiFunction<SimulatedNode, Object> callDelay = (_, _) -> 0;
   private ToLongFunction<Object> sendDelay = _ -> 0;
   private Function<Object, @Nullable Object> callOverride = _ -> null;
   private boolean isPacingForced;
@@ -105,6 +106,11 @@ public final class Simulation {
 
   /** Makes nodes handle each request only after the milliseconds that {@code delay} returns. */
   public void setCallDelay(ToLongFunction<Object> delay) {
+    callDelay = (_, request) -> delay.applyAsLong(request);
+  }
+
+  /** As {@link #setCallDelay}, for a delay that depends on the server. */
+  public void setCallDelayByServer(ToLongBiFunction<SimulatedNode, Object> delay) {
     callDelay = delay;
   }
 
@@ -211,8 +217,8 @@ public final class Simulation {
     return sendDelay.applyAsLong(request);
   }
 
-  long drawCallDelayMillis(Object request) {
-    return callDelay.applyAsLong(request);
+  long drawCallDelayMillis(SimulatedNode server, Object request) {
+    return callDelay.applyAsLong(server, request);
   }
 
   CallObserver getCallObserver() {

@@ -1,7 +1,7 @@
 package io.kindb.simulator.run;
 
 import io.kindb.partition.leader.cascade.CascadeThresholds;
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.RequestBatch;
@@ -136,7 +136,7 @@ final class SnapshotRun {
 
   private static boolean isRead(Object request) {
     return request instanceof ReadBatch
-        || request instanceof MergedScan
+        || request instanceof LoopScan
         || request instanceof RequestBatch
         || request instanceof PartitionRequest.Envelope(_, PartitionRequest.Read<?> _, _);
   }

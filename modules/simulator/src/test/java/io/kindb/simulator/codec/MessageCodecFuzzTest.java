@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.image.ImageUpdate;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RangeBarrierRequest;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.RequestBatch;
 import io.kindb.partition.state.Effect;
@@ -45,6 +47,10 @@ class MessageCodecFuzzTest {
         new Format<>(RaftMessage.class, RaftMessageCodec.INSTANCE),
         new Format<>(SnapshotRequest.class),
         new Format<>(PartitionRequest.Envelope.class),
+        new Format<>(LoopScan.class),
+        new Format<>(LoopScan.Answer.class),
+        new Format<>(RangeBarrierRequest.class),
+        new Format<>(RangeBarrierRequest.Answer.class),
         new Format<>(MergedScan.class),
         new Format<>(MergedScan.Answer.class),
         new Format<>(RequestBatch.class),

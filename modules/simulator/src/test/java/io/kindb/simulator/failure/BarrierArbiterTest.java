@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.protocol.ClockQuery;
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
@@ -80,7 +80,7 @@ class BarrierArbiterTest {
           ? 60_000
           : random.nextInt(maxExchangeDelayMillis);
     }
-    if (request instanceof MergedScan merged
+    if (request instanceof LoopScan merged
         && !(merged.scan().time() instanceof ReadTime.Snapshot)) {
       if (merged.scan().time() instanceof ReadTime.OpenBarrier open && open.arbiter() != null) {
         arbitratedRequestCount++;

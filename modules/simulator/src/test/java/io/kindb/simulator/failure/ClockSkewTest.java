@@ -2,11 +2,12 @@ package io.kindb.simulator.failure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.packets.ReadDelays;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +55,7 @@ class ClockSkewTest {
     List<SimulatedConnection> writers =
         IntStream.range(0, NODE_COUNT).mapToObj(cluster::connect).toList();
     simulation.setCallDelay(
-        request -> request instanceof MergedScan ? simulation.getRandom().nextInt(20) : 0);
+        request -> request instanceof LoopScan ? simulation.getRandom().nextInt(20) : 0);
     for (int value = 1; value <= 5_000; value++) {
       cluster.getMachine(0).jumpClock(100);
       var snapshot =
@@ -150,7 +151,7 @@ class ClockSkewTest {
     var barrierPartitionIds = new TreeSet<Integer>();
     simulation.setCallDelay(
         request -> {
-          assertThat(request).isNotInstanceOf(MergedScan.class);
+          assertThat(request).isNotInstanceOf(LoopScan.class);
           if (request
               instanceof PartitionRequest.Envelope(int id, PartitionRequest.OpenRanges _, _)) {
             barrierPartitionIds.add(id);
@@ -182,15 +183,7 @@ class ClockSkewTest {
 
   @Test
   void writesContinueWhileASnapshotWaitsForAPartition() {
-    simulation.setCallDelay(
-        request ->
-            (request instanceof MergedScan scan && scan.partitionIds()[0] == 1)
-                    || (request
-                            instanceof
-                            PartitionRequest.Envelope(int id, PartitionRequest.Read<?> _, _)
-                        && id == 1)
-                ? 5_000
-                : 0);
+    ReadDelays.delayPartition(cluster, 1, () -> 5_000);
     var snapshot = reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; " + VALUES_QUERY);
     simulation.runFor(10);
 
@@ -203,7 +196,7 @@ class ClockSkewTest {
   }
 
   private static boolean isRead(Object request) {
-    return request instanceof MergedScan
+    return request instanceof LoopScan
         || request instanceof PartitionRequest.Envelope(_, PartitionRequest.Read<?> _, _);
   }
 

@@ -2,15 +2,11 @@ package io.kindb.simulator.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.MergedScan;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -64,7 +60,6 @@ class BarrierShareTest {
     simulation.runFor(5_000);
   }
 
-  /** The last case is too slow for a partial barrier. */
   @ParameterizedTest
   @ValueSource(ints = {30, 90, 250, 700})
   void listsOfSlowPartitionsLeaveMostOfTheTimeToWriters(int maxDelayMillis) {
@@ -112,18 +107,7 @@ class BarrierShareTest {
   }
 
   private void delaySlowReads(int maxDelayMillis) {
-    simulation.setCallDelay(
-        request ->
-            readsSlowPartition(request) ? random.nextInt(maxDelayMillis / 2, maxDelayMillis) : 0);
-  }
-
-  private static boolean readsSlowPartition(Object request) {
-    return switch (request) {
-      case MergedScan scan -> Arrays.stream(scan.partitionIds()).anyMatch(id -> id == 7);
-      case ReadBatch batch -> batch.items().stream().anyMatch(item -> item.partitionId() == 7);
-      case PartitionRequest.Envelope(int id, PartitionRequest.Read<?> _, _) -> id == 7;
-      default -> false;
-    };
+    ReadDelays.delayPartition(cluster, 7, () -> random.nextInt(maxDelayMillis / 2, maxDelayMillis));
   }
 
   /** Returns the writer's rate beside readers of {@code query}, relative to that without them. */

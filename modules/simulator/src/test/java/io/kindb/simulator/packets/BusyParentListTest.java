@@ -3,7 +3,7 @@ package io.kindb.simulator.packets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.kvclient.RetryException;
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -37,7 +37,7 @@ class BusyParentListTest {
   void listNeedsABoundedNumberOfAttempts(int roundTripMillis, int writerCount) {
     startWriters(roundTripMillis, writerCount);
     simulation.addCallObserver(
-        (_, _, request, _) -> globalRequestCount += request instanceof MergedScan ? 1 : 0);
+        (_, _, request, _) -> globalRequestCount += request instanceof LoopScan ? 1 : 0);
 
     var latenciesMillis = new ArrayList<Long>();
     long maxRestartCount = 0;

@@ -1,6 +1,6 @@
 package io.kindb.simulator.packets;
 
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.simulator.runtime.Simulation;
@@ -14,7 +14,7 @@ final class GlobalBarrierCounter {
   GlobalBarrierCounter(Simulation simulation) {
     simulation.setCallObserver(
         (_, _, request, _) -> {
-          if (request instanceof MergedScan merged
+          if (request instanceof LoopScan merged
               && merged.scan().time() instanceof ReadTime.OpenBarrier barrier) {
             barrierIds.add(barrier.id());
           }

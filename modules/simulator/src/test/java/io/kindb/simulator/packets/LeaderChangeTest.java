@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.ClockQuery;
 import io.kindb.partition.protocol.LeaderQuery;
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -87,7 +87,7 @@ class LeaderChangeTest {
   }
 
   @Test
-  void globalBarrierAsksOnlyTheMovedPartitionsOneByOne() {
+  void globalBarrierNeedsNoRouteToMovedPartitions() {
     SimulatedConnection connection = cluster.connect(1);
     connection.query("SELECT count(*) FROM tasks");
     // Otherwise a background request's redirect corrects all routes before the barrier.
@@ -107,7 +107,7 @@ class LeaderChangeTest {
             });
     connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM tasks WHERE id = 1");
 
-    assertThat(askedIds).hasSizeBetween(1, 96 / 6);
+    assertThat(askedIds).isEmpty();
   }
 
   @Test
@@ -115,7 +115,7 @@ class LeaderChangeTest {
     Simulation simulation = cluster.getSimulation();
     SimulatedConnection reader = cluster.connect(2);
     String block = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM tasks WHERE id = 1; COMMIT";
-    simulation.setCallDelay(request -> request instanceof MergedScan ? 50 : 0);
+    simulation.setCallDelay(request -> request instanceof LoopScan ? 50 : 0);
     reader.query(block);
     var barriers = new GlobalBarrierCounter(simulation);
     var inheritedBarriers = new ArrayList<ReadTime.OpenBarrier>();
@@ -143,7 +143,7 @@ class LeaderChangeTest {
   private static boolean closesBarrier(Object request) {
     ReadTime time =
         switch (request) {
-          case MergedScan merged -> merged.scan().time();
+          case LoopScan merged -> merged.scan().time();
           case ReadBatch batch when !batch.items().isEmpty() ->
               batch.items().getFirst().request().time();
           case PartitionRequest.Envelope(_, PartitionRequest.Read<?> read, _) -> read.time();

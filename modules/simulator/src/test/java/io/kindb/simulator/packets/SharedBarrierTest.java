@@ -3,14 +3,13 @@ package io.kindb.simulator.packets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.BarrierRequest;
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,11 +44,12 @@ class SharedBarrierTest {
 
   @Test
   void snapshotDoesNotJoinABarrierThatIsClosing() {
-    simulation.setCallDelay(
-        request ->
-            request instanceof MergedScan merged
+    int leaderId = cluster.findClusterView(0).getReplicaNodeIds(2)[0];
+    simulation.setCallDelayByServer(
+        (server, request) ->
+            request instanceof LoopScan merged
                     && merged.scan().time() instanceof ReadTime.CloseBarrier
-                    && Arrays.stream(merged.partitionIds()).anyMatch(id -> id == 2)
+                    && cluster.getNodeId(server.getIndex()) == leaderId
                 ? 60
                 : 0);
     int overlapCount = 0;

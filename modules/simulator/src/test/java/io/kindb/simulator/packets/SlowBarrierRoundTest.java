@@ -2,7 +2,7 @@ package io.kindb.simulator.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
@@ -32,7 +32,7 @@ class SlowBarrierRoundTest extends TwoClientTestBase {
     simulation.runFor(5_000);
     client.query(BLOCK);
     simulation.setCallDelay(
-        request -> request instanceof MergedScan || !listReadTimes(request).isEmpty() ? 150 : 0);
+        request -> request instanceof LoopScan || !listReadTimes(request).isEmpty() ? 150 : 0);
     simulation.setCallObserver(
         (_, _, request, _) -> {
           for (ReadTime time : listReadTimes(request)) {
@@ -55,9 +55,16 @@ class SlowBarrierRoundTest extends TwoClientTestBase {
     assertThat(openCount + closeCount).isZero();
   }
 
-  /** The first barrier is blocking, and expires in all partitions. */
+  /** The first barrier is blocking. It reaches no loop, and expires in each partition. */
   @Test
   void firstExpiryEndsTheRound() {
+    simulation.setCallDelay(
+        request ->
+            request instanceof LoopScan scan
+                    && scan.scan().time() instanceof ReadTime.OpenBarrier open
+                    && open.arbiter() == null
+                ? 60_000
+                : listReadTimes(request).isEmpty() ? 0 : 150);
     client.query(BLOCK);
 
     assertThat(closeCount).isBetween(1, PARTITION_COUNT / 2);

@@ -2,7 +2,7 @@ package io.kindb.simulator.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -45,7 +45,7 @@ class TableScopeTest {
     simulation.setCallDelay(
         request -> {
           boolean isClose =
-              request instanceof MergedScan merged
+              request instanceof LoopScan merged
                   && merged.scan().time() instanceof ReadTime.CloseBarrier;
           closeCount += isClose ? 1 : 0;
           return isClose ? CLOSE_DELAY_MILLIS : 0;

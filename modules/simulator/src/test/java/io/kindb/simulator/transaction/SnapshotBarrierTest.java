@@ -2,15 +2,13 @@ package io.kindb.simulator.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.MergedScan;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.packets.ReadDelays;
 import io.kindb.simulator.runtime.Simulation;
-import java.util.Arrays;
 import java.util.HashSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +52,7 @@ class SnapshotBarrierTest {
     var openIds = new HashSet<TransactionId>();
     simulation.setCallDelay(
         request -> {
-          if (request instanceof MergedScan scan) {
+          if (request instanceof LoopScan scan) {
             if (scan.scan().time() instanceof ReadTime.OpenBarrier open) {
               openIds.add(open.id());
             } else if (scan.scan().time() instanceof ReadTime.CloseBarrier close) {
@@ -79,7 +77,7 @@ class SnapshotBarrierTest {
   @ParameterizedTest
   @ValueSource(strings = {SNAPSHOT_QUERY, "UPDATE counters SET value = 0 WHERE value < 0"})
   void unrelatedDdlStarvesNoReaderOfASlowPartition(String query) {
-    simulation.setCallDelay(request -> readsSlowPartition(request) ? 300 : 0);
+    ReadDelays.delayPartition(cluster, SLOW_PARTITION_ID, () -> 300);
     createTablesPeriodically(0);
     SimulatedConnection reader = cluster.connect(1);
 
@@ -98,7 +96,7 @@ class SnapshotBarrierTest {
 
   private void assertWriteRateIsKept(long readDelayMillis) {
     int expectedCount = 8 * countUpdates(1_000);
-    simulation.setCallDelay(request -> readsSlowPartition(request) ? readDelayMillis : 0);
+    ReadDelays.delayPartition(cluster, SLOW_PARTITION_ID, () -> readDelayMillis);
     startReaders(0);
     simulation.runFor(4_000);
 
@@ -125,17 +123,5 @@ class SnapshotBarrierTest {
       writer.query("UPDATE counters SET value = value + 1 WHERE id = 1");
     }
     return updateCount;
-  }
-
-  private static boolean readsSlowPartition(Object request) {
-    return switch (request) {
-      case MergedScan scan ->
-          Arrays.stream(scan.partitionIds()).anyMatch(id -> id == SLOW_PARTITION_ID);
-      case ReadBatch batch ->
-          batch.items().stream().anyMatch(item -> item.partitionId() == SLOW_PARTITION_ID);
-      case PartitionRequest.Envelope(int id, PartitionRequest.Read<?> _, _) ->
-          id == SLOW_PARTITION_ID;
-      default -> false;
-    };
   }
 }

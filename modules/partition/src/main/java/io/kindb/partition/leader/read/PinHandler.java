@@ -5,7 +5,6 @@ import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.read.PinnedState;
 import io.kindb.partition.read.PinnedTombstones;
@@ -23,19 +22,17 @@ final class PinHandler implements StateRetainer.Source {
   private final Leadership leadership;
   private final PinRegistry pins;
   private final CatalogFence fence;
-  private final SnapshotBarriers barriers;
   private final TombstoneHistory tombstoneHistory;
 
   PinHandler(
       Leadership leadership,
       PinRegistry pins,
       CatalogFence fence,
-      SnapshotBarriers barriers,
       TombstoneHistory tombstoneHistory) {
     this.leadership = leadership;
     this.pins = pins;
     this.fence = fence;
-    this.barriers = barriers;
+
     this.tombstoneHistory = tombstoneHistory;
     retainer =
         new StateRetainer(leadership.history, leadership.context.historyBudget(), pins, this);
@@ -105,16 +102,6 @@ final class PinHandler implements StateRetainer.Source {
   @Override
   public boolean canRetainState() {
     return leadership.isActive();
-  }
-
-  @Override
-  public boolean isBarrierOpen(TransactionId id) {
-    return barriers.isOpen(id);
-  }
-
-  @Override
-  public boolean hasOpenBarrier() {
-    return barriers.hasOpenBarrier();
   }
 
   @Override

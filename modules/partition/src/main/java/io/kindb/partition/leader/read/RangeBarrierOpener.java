@@ -4,6 +4,7 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.lock.RangeBarriers;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;

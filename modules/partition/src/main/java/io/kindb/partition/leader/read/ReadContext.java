@@ -9,4 +9,5 @@ public record ReadContext(
     NodeRuntime runtime,
     PinRegistry pins,
     ReadAdmission readAdmission,
-    ClockExchanger clockExchanger) {}
+    SnapshotBarriers barriers,
+    LoopLeaders leaders) {}

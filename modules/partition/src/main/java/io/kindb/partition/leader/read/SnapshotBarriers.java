@@ -1,12 +1,15 @@
 package io.kindb.partition.leader.read;
 
 import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.protocol.BarrierArbiter;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TableScope;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.read.RecentSnapshots;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.LinkedHashMap;
@@ -14,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each wait is only for the barriers that are open at its start, so overlapping snapshots starve
  * no commit.
+ *
+ * <p>An event loop has one instance, whose barriers hold for all its leaders. Each leader has
+ * another, for those that it has inherited or that a reader has opened in its partition alone.
  *
  * <p>Barriers continue across a leadership transfer. The entries that await an arbiter then are
  * proposed at once, and the successor serves nothing before an exchange of its own. No barrier is
@@ -73,8 +80,15 @@ public final class SnapshotBarriers {
   }
 
   private final EventLoop loop;
+  private final HybridClock clock;
+  private final RecentSnapshots snapshots;
   private final ClockExchanger exchanger;
-  private final BarrierBudget budget = new BarrierBudget();
+  private final BarrierBudget budget;
+
+  /** Null in the instance of the event loop. */
+  private final @Nullable SnapshotBarriers loopBarriers;
+
+  private final BooleanSupplier isActive;
   private final Map<TransactionId, Barrier> barriersById = new LinkedHashMap<>();
 
   /** The last barriers that have expired. In the watermark they would also fail older ones. */
@@ -88,19 +102,27 @@ public final class SnapshotBarriers {
   private long recentEndMillis = Long.MIN_VALUE;
   private Promise<Unit> adoption = Promise.done();
 
-  SnapshotBarriers(Leadership leadership, ClockExchanger exchanger) {
-    this.exchanger = exchanger;
+  /** Creates the instance of an event loop. */
+  public SnapshotBarriers(LoopContext context) {
+    loop = context.loop();
+    clock = context.runtime().getClock();
+    snapshots = context.historyBudget().getSnapshots();
+    exchanger = new ClockExchanger(loop, context.runtime());
+    budget = new BarrierBudget();
+    loopBarriers = null;
+    isActive = () -> true;
+  }
+
+  SnapshotBarriers(Leadership leadership, SnapshotBarriers loopBarriers) {
     loop = leadership.context.loop();
+    clock = loopBarriers.clock;
+    snapshots = loopBarriers.snapshots;
+    exchanger = loopBarriers.exchanger;
+    budget = loopBarriers.budget;
+    this.loopBarriers = loopBarriers;
+    isActive = leadership::isActive;
     watermark = leadership.nextTimestamp();
     leadership.setProposalGate(this::awaitArbiters);
-  }
-
-  public boolean hasOpenBarrier() {
-    return !barriersById.isEmpty();
-  }
-
-  boolean isOpen(TransactionId id) {
-    return barriersById.containsKey(id);
   }
 
   /** Returns the {@linkplain BarrierBudget#getDebtMillis debt}, with that of the open barriers. */
@@ -114,13 +136,25 @@ public final class SnapshotBarriers {
    * refuse it, since it cannot rule out that the barrier has expired.
    */
   public boolean hasRecentBarrier() {
-    return hasOpenBarrier() || loop.getMonotonicMillis() < recentEndMillis;
+    return !barriersById.isEmpty()
+        || loop.getMonotonicMillis() < recentEndMillis
+        || (loopBarriers != null && loopBarriers.hasRecentBarrier());
   }
 
+  /** Includes the barriers of the event loop, unless they have expired for this leader. */
   public Effect.Barriers createImage() {
-    return new Effect.Barriers(
-        expiredIds.stream().mapToLong(TransactionId::timestamp).reduce(watermark, Math::max),
-        barriersById.values().stream().map(barrier -> barrier.request).toList());
+    var requestsById = new LinkedHashMap<TransactionId, ReadTime.OpenBarrier>();
+    long imageWatermark =
+        expiredIds.stream().mapToLong(TransactionId::timestamp).reduce(watermark, Math::max);
+    if (loopBarriers != null) {
+      Effect.Barriers loopImage = loopBarriers.createImage();
+      imageWatermark = Math.max(imageWatermark, loopImage.watermark());
+      loopImage.openBarriers().stream()
+          .filter(open -> !mayHaveExpired(open.id()))
+          .forEach(open -> requestsById.put(open.id(), open));
+    }
+    barriersById.forEach((id, barrier) -> requestsById.put(id, barrier.request));
+    return new Effect.Barriers(imageWatermark, List.copyOf(requestsById.values()));
   }
 
   /**
@@ -128,15 +162,19 @@ public final class SnapshotBarriers {
    *
    * @param invalidation completes when an effect after the handover has been applied
    */
-  public void adoptImage(Effect.Barriers image, Promise<?> invalidation) {
+  void adoptImage(Effect.Barriers image, Promise<?> invalidation) {
     watermark = image.watermark();
-    image.openBarriers().forEach(this::addBarrier);
+    image.openBarriers().forEach(request -> addBarrier(request, /* openTimestamp= */ 0));
     adoption =
         invalidation.map(
             _ -> {
               barriersById.values().forEach(this::startTimeout);
               return Unit.VALUE;
             });
+  }
+
+  boolean isAdopted() {
+    return adoption.isDone();
   }
 
   /** Returns what a read at {@code time} must wait for, or null. */
@@ -152,16 +190,19 @@ public final class SnapshotBarriers {
     TransactionId id = request.id();
     recentEndMillis = loop.getMonotonicMillis() + RECENT_BARRIER_MILLIS;
     if (!mayHaveExpired(id) && !barriersById.containsKey(id)) {
-      startTimeout(addBarrier(request));
+      startTimeout(addBarrier(request, clock.nextTimestamp()));
     }
   }
 
   /**
-   * Returns whether the barrier, which some leader has opened, lasted until its first close. The
-   * clock must have been raised to the snapshot's timestamp.
+   * Raises the clock to the snapshot's timestamp. Returns whether the barrier, which some leader
+   * has opened, lasted until its first close.
    */
-  boolean closeBarrier(TransactionId id) {
-    return removeBarrier(id) || !mayHaveExpired(id);
+  boolean closeBarrier(ReadTime.CloseBarrier close) {
+    clock.observeTimestamp(close.timestamp());
+    snapshots.recordSnapshot(close.timestamp());
+    boolean hasLastedInLoop = loopBarriers == null || loopBarriers.closeBarrier(close);
+    return removeBarrier(close.id()) || (hasLastedInLoop && !mayHaveExpired(close.id()));
   }
 
   private boolean mayHaveExpired(TransactionId id) {
@@ -184,14 +225,13 @@ public final class SnapshotBarriers {
   }
 
   private Promise<Unit> awaitBarriers(Predicate<Barrier> filter) {
-    return barriersById.isEmpty()
-        ? Promise.done()
-        : Promise.all(listBarriers(filter).stream().map(this::awaitBarrier).toList())
-            .map(_ -> Unit.VALUE);
-  }
-
-  private List<Barrier> listBarriers(Predicate<Barrier> filter) {
-    return barriersById.values().stream().filter(filter).toList();
+    Promise<Unit> loopWait =
+        loopBarriers == null ? Promise.done() : loopBarriers.awaitBarriers(filter);
+    if (barriersById.isEmpty()) {
+      return loopWait;
+    }
+    List<Barrier> barriers = barriersById.values().stream().filter(filter).toList();
+    return Promise.all(barriers.stream().map(this::awaitBarrier).toList()).then(_ -> loopWait);
   }
 
   /** Completes when {@code barrier} has ended, or after an exchange with its arbiter. */
@@ -224,7 +264,9 @@ public final class SnapshotBarriers {
         });
   }
 
-  private Barrier addBarrier(ReadTime.OpenBarrier request) {
+  private Barrier addBarrier(ReadTime.OpenBarrier request, long openTimestamp) {
+    snapshots.recordBarrier(
+        () -> isActive.getAsBoolean() && barriersById.containsKey(request.id()), openTimestamp);
     var barrier = new Barrier(request);
     if (barrier.isBlocking()) {
       barrier.delayStartMillis = loop.getMonotonicMillis();

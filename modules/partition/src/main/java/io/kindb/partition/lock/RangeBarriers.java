@@ -1,6 +1,5 @@
-package io.kindb.partition.leader.read;
+package io.kindb.partition.lock;
 
-import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect.KeySpan;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeBarriers {
   /** The keys of one barrier in this partition. */
-  static final class Barrier {
+  public static final class Barrier {
     private final TransactionId id;
     private final long token;
     private final long expiryMillis;
@@ -42,7 +41,7 @@ public final class RangeBarriers {
     }
 
     /** The removal of an entry changes no result, since its row has changed before. */
-    boolean conflictsWith(List<Write> writes) {
+    public boolean conflictsWith(List<Write> writes) {
       for (Write write : writes) {
         if (!(write instanceof Write.RemoveEntry) && containsKey(write.key())) {
           return true;
@@ -65,16 +64,16 @@ public final class RangeBarriers {
           || rowKeys.stream().anyMatch(range::containsKey);
     }
 
-    long getToken() {
+    public long getToken() {
       return token;
     }
 
-    void addRanges(List<byte[]> addedKeys, List<KeySpan> addedSpans) {
+    public void addRanges(List<byte[]> addedKeys, List<KeySpan> addedSpans) {
       rowKeys.addAll(addedKeys);
       spans.addAll(addedSpans);
     }
 
-    void recordReport(LockOwner owner) {
+    public void recordReport(LockOwner owner) {
       reportedOwners.add(owner);
     }
   }
@@ -91,7 +90,7 @@ public final class RangeBarriers {
   }
 
   /** A barrier that has expired is opened again, with another token. */
-  Barrier openBarrier(TransactionId id, long timeoutMillis) {
+  public Barrier openBarrier(TransactionId id, long timeoutMillis) {
     return barriersById.computeIfAbsent(
         id,
         _ -> {
@@ -105,7 +104,7 @@ public final class RangeBarriers {
    * Returns whether the barrier has lasted from its opening with {@code token} to its first close.
    * The clock must have been raised to the snapshot's timestamp.
    */
-  boolean closeBarrier(TransactionId id, long token) {
+  public boolean closeBarrier(TransactionId id, long token) {
     Barrier barrier = barriersById.get(id);
     if (barrier != null) {
       endBarrier(barrier);
@@ -143,7 +142,7 @@ public final class RangeBarriers {
     expireBarriers(openBarriers, barrier -> ranges.stream().anyMatch(barrier::overlaps));
   }
 
-  void handleTick() {
+  public void handleTick() {
     if (!barriersById.isEmpty()) {
       long nowMillis = loop.getMonotonicMillis();
       expireBarriers(barriersById.values(), barrier -> barrier.expiryMillis <= nowMillis);

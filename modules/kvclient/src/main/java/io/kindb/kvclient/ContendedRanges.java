@@ -1,4 +1,4 @@
-package io.kindb.kvclient.read;
+package io.kindb.kvclient;
 
 import io.kindb.runtime.EventLoop;
 import java.nio.ByteBuffer;
@@ -22,11 +22,11 @@ public final class ContendedRanges {
   /** In the order of their expiry. */
   private final LinkedHashMap<ByteBuffer, Entry> entriesByStartKey = new LinkedHashMap<>();
 
-  public ContendedRanges(EventLoop loop) {
+  ContendedRanges(EventLoop loop) {
     this.loop = loop;
   }
 
-  boolean containsRange(byte[] startKey) {
+  public boolean containsRange(byte[] startKey) {
     while (!entriesByStartKey.isEmpty()
         && entriesByStartKey.firstEntry().getValue().expiryMillis <= loop.getMonotonicMillis()) {
       entriesByStartKey.pollFirstEntry();
@@ -35,7 +35,7 @@ public final class ContendedRanges {
   }
 
   /** The statements that share a barrier each record it. */
-  void recordBarrier(byte[] startKey, long barrierTimestamp, boolean isContended) {
+  public void recordBarrier(byte[] startKey, long barrierTimestamp, boolean isContended) {
     ByteBuffer key = ByteBuffer.wrap(startKey);
     Entry previous = entriesByStartKey.remove(key);
     int idleCount = 0;
