@@ -1,6 +1,6 @@
 # Open gaps in the order of a row's actions
 
-**Found by** an independent model tester, who compared [that fix](action-order-depended-on-the-parents-hash.md) with PostgreSQL 15. Each case needs a row that one delete both nulls and removes. No fix was attempted.
+**Found by** an independent model tester, who compared [that fix](action-order-depended-on-the-parents-hash.md) with PostgreSQL 15. Each case needs a row that one delete both nulls and removes. [One queue of events](../design/queue-of-trigger-events.md) has since closed them.
 
 | Case | KinDB | PostgreSQL | Inferred cause |
 |---|---|---|---|

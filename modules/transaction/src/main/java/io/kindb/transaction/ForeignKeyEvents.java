@@ -61,6 +61,10 @@ public interface ForeignKeyEvents {
    */
   Promise<Unit> beginLevel();
 
+  /** Includes the writes of the actions so far. */
+  int getWriteCount();
+
+  /** Must precede the {@link #runEvents} of that write. */
   TableSchema getWrittenTable(int writeIndex);
 
   /**

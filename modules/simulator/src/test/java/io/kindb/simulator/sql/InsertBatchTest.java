@@ -7,7 +7,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,6 @@ class InsertBatchTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("a batch has the rows of one INSERT, and is written before any other")
   void twoInsertsOfOneTriggerShareTheirRequests() {
     client.query(
         """
@@ -49,6 +47,22 @@ class InsertBatchTest extends TwoClientTestBase {
           'BEGIN INSERT INTO audit (task_id) VALUES (OLD.id); INSERT INTO outbox VALUES (OLD.id); RETURN NULL; END'""");
 
     assertCascadeSharesRequests();
+  }
+
+  @Test
+  void insertsIntoTwoTablesKeepTheOrderOfTheirErrorsAndSequences() {
+    client.query(
+        """
+        CREATE TABLE outbox (id int GENERATED ALWAYS AS IDENTITY (START 500), task_id int CHECK (task_id <> -1));
+        CREATE OR REPLACE FUNCTION audit_task() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF NEW.id < 0 THEN INSERT INTO audit (task_id) VALUES (NEW.id / 2); END IF;
+          IF NEW.id > -20 THEN INSERT INTO outbox (task_id) VALUES (NEW.id); END IF;
+          RETURN NULL; END $$;
+        CREATE TRIGGER t AFTER INSERT ON tasks FOR EACH ROW EXECUTE FUNCTION audit_task()""");
+    client.query("INSERT INTO tasks VALUES (-10), (-12), (-30)");
+    assertThat(client.query("SELECT lastval()")).containsExactly(List.of(3L));
+    assertThat(client.awaitResult("INSERT INTO tasks VALUES (-1), (-2), (-3)").getSqlState())
+        .isEqualTo(SqlState.CHECK_VIOLATION);
   }
 
   private void assertCascadeSharesRequests() {

@@ -288,14 +288,14 @@ final class TriggerScript {
       case 4 -> {
         String first = generateWrite(List.of());
         String second = generateWrite(List.of());
-        // Two parts that write one table have no defined result.
+        // Two parts that write one table have no defined result, and most others give 0A000.
+        boolean combines =
+            first.startsWith("DELETE")
+                && second.startsWith("DELETE")
+                && !findTarget(first).equals(findTarget(second));
         yield List.of(
             "WITH w AS (%s RETURNING *) %s"
-                .formatted(
-                    first,
-                    findTarget(first).equals(findTarget(second))
-                        ? "SELECT count(*) FROM w"
-                        : second));
+                .formatted(first, combines ? second : "SELECT count(*) FROM w"));
       }
       default -> List.of(generateWrite(List.of()) + pick("", " RETURNING *"));
     };

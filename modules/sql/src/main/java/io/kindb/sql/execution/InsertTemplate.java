@@ -57,6 +57,14 @@ public record InsertTemplate(
     return isSlotValue(values.get(columnId));
   }
 
+  public boolean sharesSequence(InsertTemplate other) {
+    return !slots.isEmpty() && !other.slots.isEmpty() && getSequenceId() == other.getSequenceId();
+  }
+
+  private int getSequenceId() {
+    return Objects.requireNonNull(((SequenceCall) slots.getFirst()).sequence()).originalId();
+  }
+
   /**
    * Returns the operator that inserts results of {@link #computeRow}. The table's definition must
    * be the same in {@code schema}.

@@ -152,7 +152,9 @@ public final class TriggerQueue {
   }
 
   private int getWriteCount() {
-    return frame.getNestedStatements().getWriteCount();
+    return foreignKeys != null
+        ? foreignKeys.getWriteCount()
+        : frame.getNestedStatements().getWriteCount();
   }
 
   /** Runs all events. It must follow the statement's last own write. */

@@ -1,7 +1,5 @@
 package io.kindb.sql.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.HeapSizes;
@@ -12,9 +10,9 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.lock.LockSettings;
-import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.execution.Batches;
 import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.InsertTemplate;
 import io.kindb.sql.execution.Invocation;
@@ -27,6 +25,7 @@ import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -34,8 +33,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the rows that successive triggers insert with one {@link InsertTemplate}, and writes
- * them as one nested statement. They then share their round trips.
+ * Collects the rows that successive triggers insert with {@link InsertTemplate}s, and writes those
+ * of each template as one nested statement. They then share their round trips. The templates of a
+ * batch are independent of each other, so their order does not matter.
  *
  * <p>Invariant: the rows are written before any other statement that uses a table, a sequence or a
  * function, before a SET or a savepoint, before a foreign-key event that {@linkplain #concernsTable
@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InsertBatch {
   private static final int MAX_ROW_COUNT = 1024;
+  private static final int MAX_SOURCE_COUNT = 8;
   private static final long MAX_BYTES = 256 << 10;
 
   /** The SQLSTATE classes of the errors that a row's values cause. */
@@ -50,12 +51,31 @@ final class InsertBatch {
 
   /** {@code routine} is the function that has the INSERT, and ran it with {@code lockSettings}. */
   private record Source(
-      Plan plan, InsertTemplate template, Routine routine, LockSettings lockSettings) {}
+      Plan plan, InsertTemplate template, Routine routine, LockSettings lockSettings) {
+    TableSchema getTable() {
+      return template.constraints().table();
+    }
+
+    boolean isIndependentOf(Source other) {
+      return lockSettings.equals(other.lockSettings)
+          && getTable().getId() != other.getTable().getId()
+          && !referencesTable(getTable(), other.getTable())
+          && !referencesTable(other.getTable(), getTable())
+          && !template.sharesSequence(other.template);
+    }
+  }
+
+  /** {@code sourceIndex} is an index in {@link #sources}. */
+  private record PendingRow(int sourceIndex, @Nullable Object[] values) {}
 
   private final RoutineCalls caller;
   private final Frame frame;
-  private @Nullable Source source;
-  private List<@Nullable Object[]> pendingRows = new ArrayList<>();
+  private final List<Source> sources = new ArrayList<>(1);
+
+  /** The index in {@link #sources} that {@link #beginRow} has selected. */
+  private int sourceIndex;
+
+  private List<PendingRow> pendingRows = new ArrayList<>();
   private long pendingBytes;
 
   /** The tables that one of {@link #pendingRows} references. */
@@ -76,30 +96,43 @@ final class InsertBatch {
 
   /** Returns null unless the runs of {@code plan} can join a batch. */
   @Nullable InsertTemplate findTemplate(Plan plan) {
-    if (source != null && isSource(source, plan)) {
-      return source.template;
+    for (Source source : sources) {
+      if (isSource(source, plan)) {
+        return source.template;
+      }
     }
     return plan.routines() == null && plan.columns() == null
         ? InsertTemplate.findTemplate(plan.root(), plan.slots())
         : null;
   }
 
-  /** Must precede the computation of a row. Writes the rows of another plan or lock timeout. */
+  /** Must precede the computation of a row. Writes the pending rows if it may depend on them. */
   Promise<Unit> beginRow(Plan plan, InsertTemplate template, Routine routine) {
     LockSettings lockSettings = caller.session.state.getLockSettings();
-    return source != null && isSource(source, plan) && source.lockSettings.equals(lockSettings)
-        ? Promise.done()
-        : writeRows()
-            .map(
-                unit -> {
-                  source = new Source(plan, template, routine, lockSettings);
-                  return unit;
-                });
+    for (sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
+      Source source = sources.get(sourceIndex);
+      if (isSource(source, plan) && source.lockSettings.equals(lockSettings)) {
+        return Promise.done();
+      }
+    }
+    var added = new Source(plan, template, routine, lockSettings);
+    if (sources.size() < MAX_SOURCE_COUNT && sources.stream().allMatch(added::isIndependentOf)) {
+      sources.add(added);
+      return Promise.done();
+    }
+    return writeRows()
+        .map(
+            unit -> {
+              sources.clear();
+              sources.add(added);
+              sourceIndex = 0;
+              return unit;
+            });
   }
 
   Promise<Unit> addRow(@Nullable Object[] row) {
-    pendingRows.add(row);
-    InsertTemplate template = requireNonNull(source).template;
+    pendingRows.add(new PendingRow(sourceIndex, row));
+    InsertTemplate template = sources.get(sourceIndex).template;
     for (Edge edge : template.constraints().table().getParentEdges()) {
       if (edge.getForeignKey().childColumnIds().stream()
           .allMatch(columnId -> row[columnId] != null || template.hasSequenceValue(columnId))) {
@@ -117,13 +150,25 @@ final class InsertBatch {
    * conflict with one of them.
    */
   boolean concernsTable(TableSchema table) {
-    if (source == null || pendingRows.isEmpty()) {
+    if (pendingRows.isEmpty()) {
       return false;
     }
-    int targetId = source.template.constraints().table().getId();
-    return referencedTableIds.contains(table.getId())
-        || (table.getId() == targetId && hasKeyWithoutDefault(table))
-        || table.getParentEdges().stream().anyMatch(edge -> edge.getParent().getId() == targetId);
+    for (Source source : sources) {
+      if (referencesTable(table, source.getTable())
+          || (table.getId() == source.getTable().getId() && hasKeyWithoutDefault(table))) {
+        return true;
+      }
+    }
+    return referencedTableIds.contains(table.getId());
+  }
+
+  private static boolean referencesTable(TableSchema child, TableSchema parent) {
+    for (Edge edge : child.getParentEdges()) {
+      if (edge.getParent().getId() == parent.getId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasKeyWithoutDefault(TableSchema table) {
@@ -150,45 +195,54 @@ final class InsertBatch {
   }
 
   Promise<Unit> writeRows() {
-    Source written = source;
-    if (written == null || pendingRows.isEmpty()) {
+    if (pendingRows.isEmpty()) {
       return Promise.done();
     }
-    List<@Nullable Object[]> rows = pendingRows;
+    List<PendingRow> rows = pendingRows;
     pendingRows = new ArrayList<>();
     pendingBytes = 0;
     referencedTableIds.clear();
-    return (rows.size() == 1 ? insertRows(written, rows) : insertTogether(written, rows))
-        .recover(
-            failure ->
-                Promise.failed(
-                    RoutineCalls.addContext(failure, written.routine, frame.getCatalog())));
+    return rows.size() == 1 ? insertSeparately(rows) : insertTogether(rows);
   }
 
   /**
    * An INSERT validates all its rows before it checks a key, but a caller's handler needs the error
    * of the first row that has one. So the rows are inserted separately after a violation.
    */
-  private Promise<Unit> insertTogether(Source written, List<@Nullable Object[]> rows) {
+  private Promise<Unit> insertTogether(List<PendingRow> rows) {
+    // The source of the last row comes last, which decides lastval().
+    var rowsBySourceIndex = new LinkedHashMap<Integer, List<@Nullable Object[]>>();
+    for (PendingRow row : rows) {
+      List<@Nullable Object[]> group =
+          rowsBySourceIndex.computeIfAbsent(row.sourceIndex, _ -> new ArrayList<>());
+      group.add(row.values);
+      rowsBySourceIndex.putLast(row.sourceIndex, group);
+    }
+    var tableIds = new HashSet<Integer>();
+    sources.forEach(source -> tableIds.addAll(listAffectedTableIds(source.plan)));
     return frame
         .getNestedStatements()
-        .createSavepoint(listAffectedTableIds(written.plan))
+        .createSavepoint(tableIds)
         .then(
             savepoint ->
-                Promise.start(() -> insertRows(written, rows))
+                Batches.forEachSerially(
+                        List.copyOf(rowsBySourceIndex.entrySet()),
+                        group -> insertRows(sources.get(group.getKey()), group.getValue()))
                     .recover(
                         failure ->
                             isRowError(failure)
                                 ? savepoint
                                     .rollback()
-                                    .then(_ -> insertSeparately(written, rows))
+                                    .then(_ -> insertSeparately(rows))
                                     .then(_ -> Promise.failed(failure))
                                 : Promise.failed(failure))
                     .andFinally(savepoint::release));
   }
 
-  private Promise<Unit> insertSeparately(Source written, List<@Nullable Object[]> rows) {
-    return Parallel.forEach(rows, 1, row -> insertRows(written, Collections.singletonList(row)));
+  private Promise<Unit> insertSeparately(List<PendingRow> rows) {
+    return Batches.forEachSerially(
+        rows,
+        row -> insertRows(sources.get(row.sourceIndex), Collections.singletonList(row.values)));
   }
 
   private static boolean isRowError(RuntimeException failure) {
@@ -203,7 +257,11 @@ final class InsertBatch {
             caller.session.state.createStatementSettings(caller.cancellation, written.lockSettings),
             createBody(written, rows),
             written.plan.describeAccess().listReachableTableIds(),
-            listAffectedTableIds(written.plan));
+            listAffectedTableIds(written.plan))
+        .recover(
+            failure ->
+                Promise.failed(
+                    RoutineCalls.addContext(failure, written.routine, frame.getCatalog())));
   }
 
   private Set<Integer> listAffectedTableIds(Plan plan) {

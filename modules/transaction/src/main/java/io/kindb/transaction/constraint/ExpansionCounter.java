@@ -12,7 +12,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.WriteBuffer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,7 @@ final class ExpansionCounter {
   private final WriteBuffer buffer;
   private final int startSize;
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
-  private final LongSet rowKeyHashes = new LongOpenHashSet();
+  private final LongOpenHashSet rowKeyHashes = new LongOpenHashSet();
   private @Nullable RuntimeException refusal;
   private boolean isStopped;
 
@@ -54,8 +53,11 @@ final class ExpansionCounter {
     Promise.repeatWhile(this::runRound)
         .reportDefect(buffer.getLoop(), "the count of an expanded cascade")
         .onComplete(
-            (_, failure) ->
-                refusal = failure != null && MemoryRefusals.isRefusal(failure) ? failure : null);
+            (_, failure) -> {
+              refusal = failure != null && MemoryRefusals.isRefusal(failure) ? failure : null;
+              rowKeyHashes.clear();
+              rowKeyHashes.trim();
+            });
   }
 
   void stop() {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class ForeignKeyQueue implements ForeignKeyEvents {
   /** The statement whose events these are. */
   public interface Statement {
-    /** Returns a view of all its writes, in their order. */
+    /** Returns its own writes, in their order. */
     List<RowWrite> listWrites();
 
     WriteScope createScope();
@@ -73,10 +73,13 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
   private final ActionEvents actions;
   private final UnbufferedActions unbuffered = new UnbufferedActions();
 
+  /** An element is null once its events have run. */
+  private final List<@Nullable RowWrite> writes;
+
   /** The remaining removals of the window. */
   private final ArrayDeque<KeyRemoval> removals = new ArrayDeque<>(0);
 
-  /** The hashes of the prefixes of the first {@link #hashedWriteCount} writes' removals. */
+  /** Has the prefix of each pending removal among the first {@link #hashedWriteCount} writes. */
   private final LongSet removedPrefixHashes = new LongOpenHashSet(0);
 
   private int hashedWriteCount;
@@ -93,6 +96,7 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
 
   public ForeignKeyQueue(Statement statement) {
     this.statement = statement;
+    writes = new ArrayList<>(statement.listWrites());
     WriteScope scope = statement.createScope();
     buffer = scope.buffer();
     timing = scope.timing();
@@ -103,15 +107,15 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
 
   @Override
   public Work classifyWrites() {
-    List<RowWrite> writes = statement.listWrites();
-    if (writes.stream()
+    List<RowWrite> ownWrites = statement.listWrites();
+    if (ownWrites.stream()
         .allMatch(
             write ->
                 KeyRemoval.listRemovals(0, write, timing).stream()
                     .noneMatch(KeyRemoval::isAction))) {
       return Work.CHECKS;
     }
-    return allowsTombstones && writes.stream().allMatch(RowWrite.Delete.class::isInstance)
+    return allowsTombstones && ownWrites.stream().allMatch(RowWrite.Delete.class::isInstance)
         ? Work.DELETE_ACTIONS
         : Work.OTHER_ACTIONS;
   }
@@ -126,14 +130,23 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
     if (levelEndIndex > 0) {
       actions.beginLaterLevel();
     }
-    levelEndIndex = statement.listWrites().size();
+    levelEndIndex = writes.size();
 
     return bufferWrites();
   }
 
   @Override
+  public int getWriteCount() {
+    return writes.size();
+  }
+
+  private RowWrite getWrite(int index) {
+    return requireNonNull(writes.get(index));
+  }
+
+  @Override
   public TableSchema getWrittenTable(int writeIndex) {
-    return statement.listWrites().get(writeIndex).table();
+    return getWrite(writeIndex).table();
   }
 
   @Override
@@ -152,7 +165,13 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
                 removals.isEmpty() || removals.getFirst().writeIndex != writeIndex
                     ? Promise.of(false)
                     : runRemoval(removals.removeFirst(), actionRunner).map(_ -> true))
-        .then(_ -> checkWrite(statement.listWrites().get(writeIndex)));
+        .then(_ -> checkWrite(getWrite(writeIndex)))
+        .map(
+            unit -> {
+              writes.set(writeIndex, null);
+              hashedWriteCount = Math.max(hashedWriteCount, writeIndex + 1);
+              return unit;
+            });
   }
 
   private Promise<Unit> loadWindow() {
@@ -160,7 +179,7 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
     int startIndex = windowEndIndex;
     var puts = new ArrayList<RowWrite.Put>(0);
     while (windowEndIndex < maxEndIndex && removals.size() < MAX_WINDOW_REMOVAL_COUNT) {
-      RowWrite write = statement.listWrites().get(windowEndIndex);
+      RowWrite write = getWrite(windowEndIndex);
       removals.addAll(KeyRemoval.listRemovals(windowEndIndex++, write, timing));
       if (write instanceof RowWrite.Put put
           && needsCheck(put)
@@ -192,8 +211,7 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
         window.stream().map(event -> event.edge.getChild()).distinct().toList()) {
       expanded = expanded.then(_ -> statement.expandCascades(table));
     }
-    long heldRowCount =
-        statement.hasUnbufferedWrites() ? statement.listWrites().size() - levelEndIndex : 0;
+    long heldRowCount = statement.hasUnbufferedWrites() ? writes.size() - levelEndIndex : 0;
     return expanded
         .then(
             _ ->
@@ -215,8 +233,8 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
       counter.throwIfRefused();
     } else if (foundRowCount >= ExpansionCounter.MIN_ROW_COUNT) {
       counter = new ExpansionCounter(statement.createScope());
-      for (RowWrite write : statement.listWrites().subList(startIndex, levelEndIndex)) {
-        for (KeyRemoval removal : KeyRemoval.listRemovals(0, write, timing)) {
+      for (int index = startIndex; index < levelEndIndex; index++) {
+        for (KeyRemoval removal : KeyRemoval.listRemovals(index, getWrite(index), timing)) {
           if (removal.isAction() && removal.newParent == null) {
             counter.addPrefix(removal.edge, removal.prefix);
           }
@@ -266,6 +284,7 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
   private void addActionWrite(RowWrite write, Edge edge, byte @Nullable [] parentOriginKey) {
     forgetBufferedWrites();
     unbuffered.addWrite(write, edge, parentOriginKey);
+    writes.add(write);
     statement.addActionWrite(write);
   }
 
@@ -299,9 +318,9 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
   }
 
   private boolean referencesRemovedKey(RowWrite.Put put) {
-    List<RowWrite> writes = statement.listWrites();
+
     for (; hashedWriteCount < writes.size(); hashedWriteCount++) {
-      for (KeyRemoval removal : KeyRemoval.listRemovals(0, writes.get(hashedWriteCount), timing)) {
+      for (KeyRemoval removal : KeyRemoval.listRemovals(0, getWrite(hashedWriteCount), timing)) {
         removedPrefixHashes.add(Keys.computeHash(removal.prefix));
       }
     }
@@ -328,10 +347,10 @@ public final class ForeignKeyQueue implements ForeignKeyEvents {
   @Override
   public Promise<Unit> finishEvents() {
     checkLocalInvariant(
-        windowEndIndex == statement.listWrites().size() && removals.isEmpty(),
+        windowEndIndex == writes.size() && removals.isEmpty(),
         "the events end at windowEndIndex=%d of writeCount=%d",
         windowEndIndex,
-        statement.listWrites().size());
+        writes.size());
     actions.checkKeptRows();
     return blockers
         .finishChecks()

@@ -137,9 +137,12 @@ final class ReferenceCheck {
     if (delta.oldRow() == null || delta.oldRow().version() != 0) {
       return;
     }
+    RowChange previous = delta.change().previous();
+    boolean isUnchecked = previous != null && scope.buffer().hasPendingActions(previous);
     for (Edge edge : delta.table().getParentEdges()) {
       byte[] parentKey =
-          edge.isEnforcedOnWrites()
+          (isUnchecked || scope.buffer().mayHaveChanges(edge.getParent().getId()))
+                  && edge.isEnforcedOnWrites()
                   && !request.defersCheck(edge)
                   && !delta.changesEntry(edge.getReverseIndex())
               ? Edges.computeParentKey(edge, requireNonNull(delta.getNewRow()))

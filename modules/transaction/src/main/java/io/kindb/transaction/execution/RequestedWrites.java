@@ -109,6 +109,14 @@ final class RequestedWrites {
     decodedBytes = 0;
   }
 
+  /** Forgets the writes from {@code startIndex} on, which must all be buffered. */
+  void discardWrites(int startIndex) {
+    writeCount -= writes.size() - startIndex;
+    writes.subList(startIndex, writes.size()).clear();
+    bufferedCount = classifiedCount = exposedCount = startIndex;
+    indexedWriteCount = Math.min(indexedWriteCount, startIndex);
+  }
+
   void addWrite(RowWrite write) {
     addWrite(write, /* allowsPlan= */ true);
   }

@@ -56,9 +56,6 @@ final class StatementNesting implements NestedStatements {
   private BooleanSupplier writeCheck = () -> false;
   private int openSavepointCount;
 
-  /** Whether the unbuffered writes are those of a {@link ForeignKeyQueue}. */
-  private boolean writesActions;
-
   StatementNesting(StatementAttempt attempt) {
     this.attempt = attempt;
     state = attempt.state;
@@ -224,7 +221,9 @@ final class StatementNesting implements NestedStatements {
 
   private Promise<Unit> bufferEarlyWrites(WriteSet.Buffered writes) {
     return bufferWrites(
-        writes, write -> write.executeEarlyWrites(earlyWrites, writes, writesActions));
+        writes,
+        write ->
+            write.executeEarlyWrites(earlyWrites, writes, attempt.getWrites().hasActionWrites()));
   }
 
   private Promise<Unit> bufferLastWrites() {
@@ -398,7 +397,7 @@ final class StatementNesting implements NestedStatements {
 
     @Override
     public void addActionWrite(RowWrite write) {
-      writesActions = true;
+
       attempt.getWrites().addActionWrite(write);
     }
 

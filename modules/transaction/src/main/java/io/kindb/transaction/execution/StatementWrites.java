@@ -53,6 +53,10 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   private RequestedWrites writes;
   private Schema writeSchema;
   private long keyWork;
+
+  /** The number of writes before the first of a referential action, or -1 until that. */
+  private int ownWriteCount = -1;
+
   private @Nullable ConflictFinder conflictFinder;
 
   /** The patch that the partition is to evaluate in place of the body's write. */
@@ -128,17 +132,25 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     return writes.getWrites().size();
   }
 
-  /** Returns a view of all writes, including the buffered ones. */
+  /** Includes the buffered writes. */
   List<RowWrite> listWrites() {
     return writes.getWrites();
   }
 
+  /** All own writes must be buffered. Those of actions are kept only until they are too. */
   void addActionWrite(RowWrite write) {
+    if (ownWriteCount < 0) {
+      ownWriteCount = getWriteCount();
+    }
     if (write instanceof RowWrite.Put put) {
       addUncheckedPut(put);
     } else {
       writes.addWrite(write);
     }
+  }
+
+  boolean hasActionWrites() {
+    return ownWriteCount >= 0;
   }
 
   Set<TableSchema> getUnbufferedTables() {
@@ -151,6 +163,9 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   WriteSet.Buffered takeUnbufferedWrites() {
     WriteSet.Buffered taken = createBufferedSet();
     writes.markBuffered();
+    if (ownWriteCount >= 0) {
+      writes.discardWrites(ownWriteCount);
+    }
     uncheckedPuts.clear();
     return taken;
   }
