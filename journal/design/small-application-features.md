@@ -9,6 +9,7 @@ Real applications, pools and migration tools were run against 0.5.0, and these f
 | `CREATE TABLE ... LIKE` | Constraints and indexes are parsed from the text that a dump has | A second copier for each kind of object, which would miss the next attribute |
 | Named arguments | A syntax node that the overload resolution maps to parameters | Reordering in the parser, which has no catalog |
 | `bit` | A type for expressions only, as the string of its digits | A stored type. Every use that was seen converts a hash to an integer |
+| Client encodings | Single-byte ones, whose every byte is compared with PostgreSQL's table. A statement's text is decoded when it runs, since an earlier message of a pipeline can change the encoding | Multibyte ones: their tables have not been compared with PostgreSQL's, and a COPY chunk can end inside a character |
 | `UNLISTEN` | It succeeds, since no session listens. asyncpg's pool sends it at every release | |
 | `hstore`, `pgcrypto` | Their missing objects give 0A000 only after the lookup has failed | Reserving the names, which would break users' own `digest` |
 

@@ -1,7 +1,5 @@
 package io.kindb.pgwire;
 
-import static io.kindb.pgwire.OutputBuffer.writeString;
-
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.session.CancelKey;
@@ -62,7 +60,7 @@ record BackendWriter(OutputBuffer output) {
     ByteWriter message = output.beginMessage('v');
     message.writeInt(3 << Short.SIZE);
     message.writeInt(unknownOptions.size());
-    unknownOptions.forEach(option -> writeString(message, option));
+    unknownOptions.forEach(option -> output.writeString(message, option));
     output.endMessage();
   }
 
@@ -75,8 +73,8 @@ record BackendWriter(OutputBuffer output) {
 
   void writeParameterStatus(String name, String value) {
     ByteWriter message = output.beginMessage('S');
-    writeString(message, name);
-    writeString(message, value);
+    output.writeString(message, name);
+    output.writeString(message, value);
     output.endMessage();
   }
 
@@ -92,7 +90,7 @@ record BackendWriter(OutputBuffer output) {
   }
 
   void writeCommandComplete(String commandTag) {
-    writeString(output.beginMessage('C'), commandTag);
+    output.writeString(output.beginMessage('C'), commandTag);
     output.endMessage();
   }
 
@@ -113,7 +111,7 @@ record BackendWriter(OutputBuffer output) {
     message.writeShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       ResultColumn column = columns.get(index);
-      writeString(message, column.name());
+      output.writeString(message, column.name());
       message.writeInt(column.tableId());
       message.writeShort(column.columnNumber());
       message.writeInt(column.typeOid());
@@ -165,9 +163,9 @@ record BackendWriter(OutputBuffer output) {
     output.endMessage();
   }
 
-  private static void writeField(ByteWriter message, char code, String text) {
+  private void writeField(ByteWriter message, char code, String text) {
     message.writeByte(code);
-    writeString(message, text);
+    output.writeString(message, text);
   }
 
   private static char getFieldCode(SqlException.Field field) {

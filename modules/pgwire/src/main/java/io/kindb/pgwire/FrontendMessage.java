@@ -21,9 +21,9 @@ sealed interface FrontendMessage {
 
   record SaslResponse(byte[] body) implements HandshakeMessage {}
 
-  record Query(String sql) implements FrontendMessage {}
+  record Query(byte[] sql) implements FrontendMessage {}
 
-  record Parse(String statementName, String sql, int[] parameterTypeOids)
+  record Parse(String statementName, byte[] sql, int[] parameterTypeOids)
       implements FrontendMessage {}
 
   record Bind(

@@ -42,8 +42,8 @@ record MessageParser(ByteReader body) {
   FrontendMessage parseTypedMessage(char type) {
     return checkEnd(
         switch (type) {
-          case 'Q' -> new FrontendMessage.Query(readString());
-          case 'P' -> new FrontendMessage.Parse(readString(), readString(), readOids());
+          case 'Q' -> new FrontendMessage.Query(readStringBytes());
+          case 'P' -> new FrontendMessage.Parse(readString(), readStringBytes(), readOids());
           case 'B' ->
               new FrontendMessage.Bind(
                   readString(), readString(), readFormats(), readParameters(), readFormats());
@@ -114,6 +114,12 @@ record MessageParser(ByteReader body) {
   }
 
   private String readString() {
+    byte[] bytes = readStringBytes();
+    return bytes.length == 0 ? "" : Utf8.decode(bytes);
+  }
+
+  /** An earlier message may yet change the encoding of a statement's text. */
+  private byte[] readStringBytes() {
     byte[] bytes = body.getBuffer();
     int start = bytes.length - body.getRemaining();
     int end = start;
@@ -121,7 +127,7 @@ record MessageParser(ByteReader body) {
       end++;
     }
     requireBytes(end + 1 - start).skip(end + 1 - start);
-    return end == start ? "" : Utf8.decode(bytes, start, end - start);
+    return Arrays.copyOfRange(bytes, start, end);
   }
 
   private int readInt() {

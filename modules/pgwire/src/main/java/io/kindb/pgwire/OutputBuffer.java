@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import io.kindb.sql.text.ClientEncoding;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,14 +41,19 @@ final class OutputBuffer {
   private int completedLength;
 
   private boolean isClosing;
+  private Supplier<ClientEncoding> encoding = () -> ClientEncoding.UTF8;
 
   OutputBuffer(Channel channel) {
     this.channel = channel;
   }
 
-  /** Writes a string and its terminator. */
-  static void writeString(ByteWriter message, String text) {
-    message.writeRaw(text.replace('\0', '?').getBytes(StandardCharsets.UTF_8));
+  void setEncoding(Supplier<ClientEncoding> supplier) {
+    encoding = supplier;
+  }
+
+  /** Writes a name or a message and its terminator, with "?" for what the encoding lacks. */
+  void writeString(ByteWriter message, String text) {
+    message.writeRaw(text.replace('\0', '?').getBytes(encoding.get().getCharset()));
     message.writeByte(0);
   }
 

@@ -9,7 +9,7 @@ import io.kindb.sql.session.PortalDescription;
 import io.kindb.sql.session.Session;
 import io.kindb.sql.session.StatementDescription;
 import io.kindb.sql.session.TransactionStatus;
-import io.kindb.sql.text.Utf8;
+import io.kindb.sql.text.ClientEncoding;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.util.ArrayList;
@@ -51,6 +51,7 @@ final class QueryProcessor {
     this.session = session;
     this.endpoint = endpoint;
     this.writer = writer;
+    writer.output().setEncoding(() -> session.getOutputStyle().encoding());
   }
 
   /** Starts to process {@code message}. The caller passes the outcome to {@link #finishMessage}. */
@@ -108,12 +109,14 @@ final class QueryProcessor {
 
   private Promise<?> dispatchMessage(FrontendMessage message, boolean syncFollows) {
     return switch (message) {
-      case FrontendMessage.Query(String sql) -> {
+      case FrontendMessage.Query(byte[] sql) -> {
         endpoint.expectSimpleResults(session::getOutputStyle);
-        yield session.executeQuery(sql);
+        yield session.executeQuery(decodeText(sql));
       }
-      case FrontendMessage.Parse(String name, String sql, int[] typeOids) ->
-          session.prepare(name, sql, typeOids).then(_ -> acknowledge(EmptyMessage.PARSE_COMPLETE));
+      case FrontendMessage.Parse(String name, byte[] sql, int[] typeOids) ->
+          session
+              .prepare(name, decodeText(sql), typeOids)
+              .then(_ -> acknowledge(EmptyMessage.PARSE_COMPLETE));
       case FrontendMessage.Bind bind -> startBind(bind);
       case FrontendMessage.Describe describe -> describeObject(describe);
       case FrontendMessage.Execute(String portalName, int rowLimit) -> {
@@ -215,11 +218,20 @@ final class QueryProcessor {
         values[index] =
             parameterMemory.countValue(
                 isBinary
-                    ? codec.parseBinary(bytes)
-                    : codec.parseText(Utf8.decode(bytes), session.getOutputStyle().zone()));
+                    ? codec.parseBinary(convertBinary(types.get(index), bytes))
+                    : codec.parseText(decodeText(bytes), session.getOutputStyle().zone()));
       }
     }
     return values;
+  }
+
+  private String decodeText(byte[] bytes) {
+    return session.getOutputStyle().encoding().decode(bytes);
+  }
+
+  private byte[] convertBinary(SqlType type, byte[] bytes) {
+    ClientEncoding encoding = session.getOutputStyle().encoding();
+    return BinaryText.needsConversion(type, encoding) ? encoding.convertToUtf8(bytes) : bytes;
   }
 
   private Promise<Unit> describeObject(FrontendMessage.Describe describe) {

@@ -3,9 +3,10 @@ package io.kindb.pgwire;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.sql.session.ResultColumn;
+import io.kindb.sql.text.ClientEncoding;
+import io.kindb.sql.text.Utf8;
 import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.TypeCodec;
-import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -17,13 +18,22 @@ final class RowEncoder {
 
   private final TypeCodec[] codecs;
   private final short[] formats;
+  private final boolean[] convertsBinary;
   private final ZoneId zone;
+  private final ClientEncoding encoding;
 
   RowEncoder(List<ResultColumn> columns, short[] formats, OutputStyle style) {
     codecs = new TypeCodec[columns.size()];
     Arrays.setAll(codecs, index -> style.getCodec(columns.get(index).type()));
     this.formats = formats;
     zone = style.zone();
+    encoding = style.encoding();
+    convertsBinary = new boolean[codecs.length];
+    for (int index = 0; index < codecs.length; index++) {
+      convertsBinary[index] =
+          FormatCodes.isBinary(formats, index)
+              && BinaryText.needsConversion(columns.get(index).type(), encoding);
+    }
   }
 
   /** Writes a whole row, or nothing if a value cannot be encoded. */
@@ -44,8 +54,13 @@ final class RowEncoder {
     int valueOffset = row.getSize();
     if (FormatCodes.isBinary(formats, columnIndex)) {
       codecs[columnIndex].writeBinary(row, value);
+      if (convertsBinary[columnIndex]) {
+        String text = Utf8.decode(row.getBuffer(), valueOffset, row.getSize() - valueOffset);
+        row.truncate(valueOffset);
+        row.writeRaw(encoding.encode(text));
+      }
     } else {
-      row.writeRaw(codecs[columnIndex].formatText(value, zone).getBytes(StandardCharsets.UTF_8));
+      row.writeRaw(encoding.encode(codecs[columnIndex].formatText(value, zone)));
     }
     Bytes.setInt(row.getBuffer(), valueOffset - Integer.BYTES, row.getSize() - valueOffset);
   }

@@ -67,7 +67,7 @@ class FrontendDecoderTest {
         channel.writeInbound(encodeUnterminatedQuery(31_000), encodeTerminator());
         FrontendMessage message = channel.readInbound();
         queue.add(message);
-        queuedBytes += message instanceof FrontendMessage.Query(String sql) ? sql.length() : 0;
+        queuedBytes += message instanceof FrontendMessage.Query(byte[] sql) ? sql.length : 0;
       }
     }
 
@@ -104,7 +104,9 @@ class FrontendDecoderTest {
 
     channel.writeInbound(encodeUnterminatedQuery(31_000), encodeTerminator());
 
-    assertThat(channel.inboundMessages()).containsExactly(createQuery(31_000));
+    assertThat(channel.inboundMessages())
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(createQuery(31_000));
   }
 
   @Test
@@ -131,7 +133,9 @@ class FrontendDecoderTest {
   private void assertSplitQueryIsDecoded(EmbeddedChannel channel, int textLength) {
     channel.writeInbound(encodeUnterminatedQuery(textLength));
     channel.writeInbound(encodeTerminator());
-    assertThat(channel.inboundMessages()).containsExactly(createQuery(textLength));
+    assertThat(channel.inboundMessages())
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(createQuery(textLength));
     channel.pipeline().get(FrontendDecoder.class).releaseMemory();
   }
 
@@ -143,7 +147,7 @@ class FrontendDecoderTest {
   }
 
   private static FrontendMessage.Query createQuery(int textLength) {
-    return new FrontendMessage.Query("x".repeat(textLength));
+    return new FrontendMessage.Query("x".repeat(textLength).getBytes(UTF_8));
   }
 
   private ByteBuf encodeUnterminatedQuery(int textLength) {
@@ -151,7 +155,7 @@ class FrontendDecoderTest {
         .buffer()
         .writeByte('Q')
         .writeInt(Integer.BYTES + textLength + 1)
-        .writeBytes(createQuery(textLength).sql().getBytes(UTF_8));
+        .writeBytes(createQuery(textLength).sql());
   }
 
   private ByteBuf encodeTerminator() {

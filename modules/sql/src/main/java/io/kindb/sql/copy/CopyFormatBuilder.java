@@ -2,6 +2,7 @@ package io.kindb.sql.copy;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.text.ClientEncoding;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class CopyFormatBuilder {
   public CopyFormat build() {
     boolean csv = isCsv();
     options.keySet().forEach(name -> checkOptionApplies(name, csv));
-    checkEncoding();
+    String encoding = getText("encoding", "");
     boolean binary = getText("format", "text").equals("binary");
     if (binary && (options.containsKey("delimiter") || options.containsKey("null"))) {
       throw new SqlException(
@@ -45,6 +46,7 @@ public final class CopyFormatBuilder {
     byte quote = getCharacter("quote", '"');
     var format =
         new CopyFormat(
+            encoding.isEmpty() ? null : ClientEncoding.resolveName(encoding),
             binary,
             csv,
             getCharacter("delimiter", csv ? ',' : '\t'),
@@ -85,13 +87,6 @@ public final class CopyFormatBuilder {
   private static void checkAvailable(boolean available, String name, String condition) {
     if (!available) {
       throw createNotAllowed("COPY " + name.replace('_', ' ') + " available only " + condition);
-    }
-  }
-
-  private void checkEncoding() {
-    String encoding = getText("encoding", "UTF8");
-    if (!encoding.replace("-", "").equalsIgnoreCase("UTF8")) {
-      throw SqlException.createUnsupported("COPY with encoding \"" + encoding + "\"");
     }
   }
 

@@ -133,7 +133,7 @@ public record CopyFrom(
       Supplier<Promise<Unit>> capacityWait,
       RowSink sink) {
     CopyInput input = requireNonNull(frame.getExecution().getInvocation().copyInput());
-    input.beginCopyIn(columns.size(), format.binary());
+    input.beginCopyIn(columns.size(), format);
     var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);
     boolean limitsRowSize = !"on".equals(frame.findSetting(OVERSIZED_ROWS_SETTING));
     RowSource lines =

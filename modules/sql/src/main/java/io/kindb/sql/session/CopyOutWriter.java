@@ -5,6 +5,8 @@ import io.kindb.sql.copy.BinaryCopyEncoder;
 import io.kindb.sql.copy.CopyEncoder;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.ddl.DumpMarkers;
+import io.kindb.sql.text.ClientEncoding;
+import io.kindb.sql.text.Utf8;
 import io.kindb.sql.type.TypeCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** Writes the rows of COPY TO STDOUT. Creating it starts the COPY and writes its header. */
 final class CopyOutWriter {
   private final SessionState state;
+  private final ClientEncoding encoding;
   private final CopyEncoder encoder;
   private final @Nullable BinaryCopyEncoder binaryEncoder;
   private final List<TypeCodec> codecs;
 
   CopyOutWriter(SessionState state, CopyFormat format, List<ResultColumn> columns) {
     this.state = state;
+    encoding = format.resolveEncoding(state.getOutputStyle().encoding());
     encoder = new CopyEncoder(format);
     boolean isDumping = "on".equals(state.findSetting(DumpMarkers.DUMPING_SETTING));
     codecs =
@@ -58,6 +62,11 @@ final class CopyOutWriter {
   }
 
   private void sendLine(ByteWriter line) {
-    state.getClient().sendCopyData(line.getBuffer(), line.getSize());
+    if (encoding.isUtf8()) {
+      state.getClient().sendCopyData(line.getBuffer(), line.getSize());
+      return;
+    }
+    byte[] bytes = encoding.encode(Utf8.decode(line.getBuffer(), 0, line.getSize()));
+    state.getClient().sendCopyData(bytes, bytes.length);
   }
 }

@@ -14,6 +14,7 @@ import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.bind.OutputColumn;
+import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.execution.CopyInput;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.Filter;
@@ -26,6 +27,7 @@ import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
+import io.kindb.sql.text.ClientEncoding;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.RowAccess;
@@ -83,6 +85,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private @Nullable PlanResolver resolver;
 
   private @Nullable CachedPlan cachedPlan;
+  private ClientEncoding copyEncoding = ClientEncoding.UTF8;
   private boolean hasSideEffects;
   private boolean mayStopEarly;
 
@@ -488,14 +491,15 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   }
 
   @Override
-  public void beginCopyIn(int columnCount, boolean binary) {
-    state.getClient().beginCopyIn(columnCount, binary);
+  public void beginCopyIn(int columnCount, CopyFormat format) {
+    copyEncoding = format.resolveEncoding(state.getOutputStyle().encoding());
+    state.getClient().beginCopyIn(columnCount, format.binary());
   }
 
   @Override
   public Promise<byte[]> readCopyData() {
     Promise<byte[]> chunk = interruption.createWait();
     state.getClient().readCopyData().forwardTo(chunk);
-    return chunk;
+    return chunk.map(copyEncoding::convertToUtf8);
   }
 }

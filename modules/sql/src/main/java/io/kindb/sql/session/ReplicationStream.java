@@ -64,6 +64,10 @@ final class ReplicationStream {
   /** Completes when the client has ended the COPY, and its position is stored. */
   Promise<Unit> runToEnd() {
     if (!end.isDone()) {
+      if (!state.getOutputStyle().encoding().isUtf8()) {
+        throw SqlException.createUnsupported(
+            "replication in the client encoding " + state.getOutputStyle().encoding());
+      }
       state.getClient().beginCopyBoth();
     }
     repeatUntilEnd(this::readReply);

@@ -3,6 +3,7 @@ package io.kindb.sql.session;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.text.ClientEncoding;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.math.BigDecimal;
@@ -162,13 +163,8 @@ final class SettingParsers {
     return Long.toString(Long.parseLong(text));
   }
 
-  /** SQL_ASCII asks for no conversion, so that client receives UTF-8 too. */
   static String normalizeEncoding(String text) {
-    return acceptOnly("UTF8", "SQL_ASCII")
-        .apply(
-            text.replaceAll("[^a-zA-Z0-9]", "")
-                .replaceFirst("(?i)^unicode$", "UTF8")
-                .replaceFirst("(?i)^sqlascii$", "SQL_ASCII"));
+    return ClientEncoding.resolveName(text).name();
   }
 
   static String normalizeDateStyle(String text) {

@@ -4,6 +4,7 @@ import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.text.ClientEncoding;
 import io.kindb.sql.type.IntervalStyle;
 import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.PostgresList;
@@ -58,7 +59,8 @@ final class Settings {
     outputStyle =
         new OutputStyle(
             TimeZones.getNamedZone(getValue(Setting.TIME_ZONE)),
-            IntervalStyle.valueOf(getValue(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT)));
+            IntervalStyle.valueOf(getValue(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT)),
+            ClientEncoding.valueOf(getValue(Setting.CLIENT_ENCODING)));
   }
 
   long estimateBytes() {
