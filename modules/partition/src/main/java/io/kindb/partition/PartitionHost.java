@@ -409,8 +409,7 @@ public final class PartitionHost implements StateMachine.Factory {
 
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
     context.loop().getScheduler().recordForegroundRequest();
-    return Promise.start(
-            () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::startBatchedRead))
+    return Promise.start(() -> BatchReader.answerBatch(batch, reads, this::startBatchedRead))
         .map(
             answers -> {
               for (int index = 0; index < batch.items().size(); index++) {

@@ -44,8 +44,8 @@ public interface Echoes {
   boolean isOverdue(int nodeId);
 
   /**
-   * Calls the listener once, in a later task: at the next echo of {@code nodeId}, or at once if the
-   * newest one is above {@code timestamp}.
+   * Calls the listener once, in a later task, when an echo of {@code nodeId} is above {@code
+   * timestamp}. That call also ends this loop's other watches of the node.
    */
   void watchNode(int nodeId, long timestamp);
 

@@ -38,9 +38,7 @@ public record ReadBatch(
   /**
    * One read.
    *
-   * @param followedTerm the term in which the sender's own replica follows a leader, or 0. The
-   *     leader may count that replica instead of asking for a confirmation, so the sender must
-   *     discard the answer unless the replica still follows that term when the answer arrives (I6).
+   * @param followedTerm is ignored, and set only by release 0.5.0
    */
   public record Item(int partitionId, long followedTerm, PartitionRequest.Read<?> request) {}
 

@@ -23,8 +23,11 @@ public final class PeerEchoes {
     return peer != null ? peer : peersByNodeId.computeIfAbsent(nodeId, _ -> new Peer());
   }
 
+  /** A loop has at most one for each peer, with the lowest timestamp that it awaits. */
+  private record Watch(LoopEchoes watcher, long timestamp) {}
+
   static final class Peer {
-    private final List<LoopEchoes> watchers = new ArrayList<>(0);
+    private final List<Watch> watches = new ArrayList<>(0);
     private volatile Echo echo = Echo.NONE;
     private volatile long requestedTimestamp;
     private volatile boolean isOverdue;
@@ -62,8 +65,9 @@ public final class PeerEchoes {
       if (echo.timestamp() > timestamp) {
         return false;
       }
-      if (!watchers.contains(watcher)) {
-        watchers.add(watcher);
+      watches.removeIf(watch -> watch.watcher.equals(watcher) && watch.timestamp > timestamp);
+      if (watches.stream().noneMatch(watch -> watch.watcher.equals(watcher))) {
+        watches.add(new Watch(watcher, timestamp));
       }
       return true;
     }
@@ -93,9 +97,13 @@ public final class PeerEchoes {
                   changes.version(),
                   applyChanges(base.termsByGroupId(), changes));
       isOverdue = false;
-      List<LoopEchoes> notifiedWatchers = List.copyOf(watchers);
-      watchers.clear();
-      return notifiedWatchers;
+      return watches.isEmpty() ? List.of() : removeWatchers(timestamp);
+    }
+
+    private List<LoopEchoes> removeWatchers(long echoedTimestamp) {
+      var watchers = new ArrayList<LoopEchoes>(watches.size());
+      watches.removeIf(watch -> watch.timestamp < echoedTimestamp && watchers.add(watch.watcher));
+      return watchers;
     }
 
     private static Int2LongMap applyChanges(Int2LongMap terms, FollowedTerms.Changes changes) {

@@ -106,6 +106,22 @@ class EchoTest {
     assertThat(notifiedNodeIds).containsExactly(2);
   }
 
+  @Test
+  void earlierEchoWakesNoWatcher() {
+    var notifiedNodeIds = new ArrayList<Integer>();
+    getEchoes(1).setListener(notifiedNodeIds::add);
+    getEchoes(0).requestEcho(2);
+    simulation.runUntil(() -> simulation.getNetwork().getFrameCount() == 1);
+
+    getEchoes(1).watchNode(2, takeTimestamp());
+    simulation.runFor(50);
+    assertThat(getEchoes(1).getEcho(2).timestamp()).isPositive();
+    assertThat(notifiedNodeIds).isEmpty();
+
+    fetchEcho();
+    assertThat(notifiedNodeIds).containsExactly(2);
+  }
+
   /** Every term is a value of the gateway's clock, so an outdated one lies below the echo. */
   @Test
   void lostAndReorderedFramesHideNoChange() {
