@@ -44,6 +44,9 @@ Calls then time out after 3 s and are sent again, and the disk serves reads whos
 
 I did not find what takes the rest.
 
+The count alone was wrong, as a tester showed. Reads that wait for a prepared commit are queued at working leaders too, and 150 of them stopped all other statements of their gateway for as long as that commit lasted.
+So the queue must also be moving: each of the last two periods needs enough late answers to drain it in 2 s.
+
 | Not built | Why not |
 |---|---|
 | The leader refuses reads above a delay | It would cap the read delay, whose growth makes a slow node pass on leaderships |

@@ -10,6 +10,9 @@ final class NodeActivity {
   /** The last answer to a read by key that came too late for a batch. */
   long lastLateAnswerMillis = Long.MIN_VALUE;
 
+  /** Counts the late answers to clients' reads and commits. */
+  long lateAnswerCount;
+
   /** The last ping that the {@link PingLimiter} has counted. */
   long lastPingMillis = Long.MIN_VALUE;
 

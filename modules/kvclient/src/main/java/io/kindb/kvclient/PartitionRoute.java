@@ -204,11 +204,7 @@ final class PartitionRoute {
     }
     int count = 0;
     for (Delivery delivery = deliveries.findFirst(); delivery != null; delivery = delivery.next) {
-      PartitionRequest<?> request = delivery.envelope.request();
-      if (delivery.startMillis <= maxMillis
-          && delivery.envelope.workClass() == WorkClass.FOREGROUND
-          && (request instanceof PartitionRequest.Read<?>
-              || request instanceof PartitionRequest.Prepare)) {
+      if (delivery.startMillis <= maxMillis && isClientWork(delivery)) {
         count++;
       }
     }
@@ -341,18 +337,32 @@ final class PartitionRoute {
       pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
       expectsRedirect &= nodeId != leaderNodeId;
       activities.apply(nodeId).recordLeadership();
-      if (delivery.envelope.request() instanceof PartitionRequest.GetRows) {
-        long nowMillis = loop.getMonotonicMillis();
-        if (nowMillis - delivery.callMillis >= ReadBatcher.MIN_CALL_TIMEOUT_MILLIS) {
-          activities.apply(nodeId).lastLateAnswerMillis = nowMillis;
-        }
-      }
+      recordDelay(delivery, activities.apply(nodeId));
       removeDelivery(delivery);
       delivery.result.complete(response);
     } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {
       delivery.nodeId = Network.NO_NODE;
       retry(delivery, nodeId, getSuggestedLeader(response));
     }
+  }
+
+  private void recordDelay(Delivery delivery, NodeActivity activity) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (nowMillis - delivery.callMillis >= ReadBatcher.MIN_CALL_TIMEOUT_MILLIS
+        && isClientWork(delivery)) {
+      activity.lateAnswerCount++;
+      if (delivery.envelope.request() instanceof PartitionRequest.GetRows) {
+        activity.lastLateAnswerMillis = nowMillis;
+      }
+    }
+  }
+
+  /** Waits for a row lock or a cascade use other requests. */
+  private static boolean isClientWork(Delivery delivery) {
+    PartitionRequest<?> request = delivery.envelope.request();
+    return delivery.envelope.workClass() == WorkClass.FOREGROUND
+        && (request instanceof PartitionRequest.Read<?>
+            || request instanceof PartitionRequest.Prepare);
   }
 
   private void retry(Delivery delivery, int refusingNodeId, int suggestedNodeId) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Delivers requests to partition leaders. A request is repeated, unchanged, until a leader answers
  * it or its deadline passes. One event loop owns each instance.
  */
-public final class PartitionRouter {
+public final class PartitionRouter implements StatementQueue.LeaderQueues {
   /** The default time for which a request is retried. */
   public static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
@@ -98,13 +98,15 @@ public final class PartitionRouter {
     return requestCount;
   }
 
-  /**
-   * Counts the clients' reads and commits that are queued at working leaders, usually for their
-   * disks. Waits for a row lock or a cascade use other requests.
-   */
+  @Override
   public int countQueuedRequests() {
     long maxCallMillis = loop.getMonotonicMillis() - MIN_QUEUED_MILLIS;
     return activeRoutes.stream().mapToInt(route -> route.countQueuedRequests(maxCallMillis)).sum();
+  }
+
+  @Override
+  public long countLateAnswers() {
+    return activityByNodeId.values().stream().mapToLong(activity -> activity.lateAnswerCount).sum();
   }
 
   /** Sends {@code request} with the default timeout. */

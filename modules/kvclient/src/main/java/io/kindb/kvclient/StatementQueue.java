@@ -6,7 +6,6 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -14,10 +13,9 @@ import java.util.function.Supplier;
  * where it holds no locks and lengthens no queue that cascades and replication share.
  *
  * <p>A statement counts towards the limit for at most two periods, so those that wait for a lock, a
- * cascade or an election cannot block the others. But while the requests that are queued at leaders
- * number a quarter of the limit, further statements would only lengthen the leaders' queues. Then
- * all keep counting, and the limit falls to what has recently finished in {@link
- * #BACKLOG_PERIOD_COUNT} periods.
+ * cascade or an election cannot block the others. But while leaders are working through a queue of
+ * a quarter of the limit, further statements would only lengthen it. Then all keep counting, and
+ * the limit falls to what has recently finished in {@link #BACKLOG_PERIOD_COUNT} periods.
  *
  * <p>A burst is queued and served. Only a queue that has not been empty for {@link
  * #OVERLOAD_MILLIS} refuses statements. See journal/design/overload.md.
@@ -35,6 +33,18 @@ public final class StatementQueue {
 
   private static final int AVERAGED_PERIOD_COUNT = 10;
 
+  /** A queue that would take longer than this to drain is taken for blocked requests. */
+  private static final int MAX_DRAIN_PERIOD_COUNT = 20;
+
+  /** The reads and commits of the loop's clients at their leaders. */
+  public interface LeaderQueues {
+    /** Counts those that a working leader has had for a while. */
+    int countQueuedRequests();
+
+    /** Counts those that have ever been answered late. */
+    long countLateAnswers();
+  }
+
   private record Waiter(Promise<Unit> admission, long arrivalMillis) {}
 
   /** The running statements that started in one period. */
@@ -43,7 +53,7 @@ public final class StatementQueue {
   }
 
   private final EventLoop loop;
-  private final IntSupplier queuedRequestCounter;
+  private final LeaderQueues leaderQueues;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private Period currentPeriod = new Period();
   private Period previousPeriod = new Period();
@@ -52,10 +62,12 @@ public final class StatementQueue {
   private long lastEmptyMillis;
   private int runningLimit = MAX_RUNNING_COUNT;
   private int finishedCount;
+  private long totalLateCount;
+  private long previousLateCount;
   private double meanFinishedCount;
 
-  public StatementQueue(EventLoop loop, IntSupplier queuedRequestCounter) {
-    this.queuedRequestCounter = queuedRequestCounter;
+  public StatementQueue(EventLoop loop, LeaderQueues leaderQueues) {
+    this.leaderQueues = leaderQueues;
     this.loop = loop;
   }
 
@@ -105,7 +117,7 @@ public final class StatementQueue {
     isPeriodEndScheduled = false;
     meanFinishedCount += (finishedCount - meanFinishedCount) / AVERAGED_PERIOD_COUNT;
     finishedCount = 0;
-    if (4 * queuedRequestCounter.getAsInt() >= runningLimit) {
+    if (areLeadersBacklogged()) {
       runningLimit =
           Math.clamp(
               Math.round(BACKLOG_PERIOD_COUNT * meanFinishedCount),
@@ -121,6 +133,19 @@ public final class StatementQueue {
       schedulePeriodEnd();
     }
     scheduleAdmission();
+  }
+
+  /**
+   * A disk's queue gives late answers in every period. Reads that wait for a prepared commit give
+   * none, or all at once.
+   */
+  private boolean areLeadersBacklogged() {
+    long lateCount = leaderQueues.countLateAnswers() - totalLateCount;
+    totalLateCount += lateCount;
+    long drainableCount = MAX_DRAIN_PERIOD_COUNT * Math.min(lateCount, previousLateCount);
+    previousLateCount = lateCount;
+    return 4 * drainableCount >= runningLimit
+        && 4 * leaderQueues.countQueuedRequests() >= runningLimit;
   }
 
   private void scheduleAdmission() {

@@ -23,7 +23,22 @@ final class StatementQueueTest {
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addNode(1).start().getEventLoop(0);
   private int queuedRequestCount;
-  private final StatementQueue queue = new StatementQueue(loop, () -> queuedRequestCount);
+  private int lateAnswersPerPeriod;
+  private long lateAnswerCount;
+  private final StatementQueue queue =
+      new StatementQueue(
+          loop,
+          new StatementQueue.LeaderQueues() {
+            @Override
+            public int countQueuedRequests() {
+              return queuedRequestCount;
+            }
+
+            @Override
+            public long countLateAnswers() {
+              return lateAnswerCount += lateAnswersPerPeriod;
+            }
+          });
   private final List<Long> waitTimesMillis = new ArrayList<>();
   private final List<SqlState> errors = new ArrayList<>();
 
@@ -38,6 +53,7 @@ final class StatementQueueTest {
 
   @Test
   void admitsAStatementWhileOthersNeverFinish() {
+    queuedRequestCount = 2 * MAX_RUNNING_COUNT;
     for (int index = 0; index < 2 * MAX_RUNNING_COUNT; index++) {
       queue.executeStatement(Promise<Unit>::new);
     }
@@ -49,6 +65,7 @@ final class StatementQueueTest {
   @Test
   void statementsKeepCountingWhileLeadersHaveABacklog() {
     queuedRequestCount = MAX_RUNNING_COUNT;
+    lateAnswersPerPeriod = 10;
     for (int index = 0; index < MAX_RUNNING_COUNT; index++) {
       queue.executeStatement(Promise<Unit>::new);
     }

@@ -19,7 +19,7 @@ public record LoopResources(
         gateway,
         node,
         new ChainMonitor(gateway, node.createErrors(ZoneOffset.UTC)),
-        new StatementQueue(gateway.loop(), gateway.router()::countQueuedRequests),
+        new StatementQueue(gateway.loop(), gateway.router()),
         new OpenBlocks(gateway.loop()),
         new TreeDeletePolicy());
   }
