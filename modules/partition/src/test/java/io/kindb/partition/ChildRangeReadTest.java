@@ -64,7 +64,7 @@ class ChildRangeReadTest extends PartitionTestBase {
             getClass().getClassLoader(),
             new Class<?>[] {StorageSession.class},
             (_, method, arguments) ->
-                method.getName().equals("openReader")
+                method.getReturnType() == NonBlockingReader.class
                     ? new CountingReader(session)
                     : method.invoke(session, arguments));
   }

@@ -48,7 +48,7 @@ final class MemtableWriter implements AutoCloseable {
     } catch (RocksDBException exception) {
       throw RocksStorage.createError(exception);
     }
-    unflushedWrites.recordRangeDeletion(startKey, endKey);
+    unflushedWrites.recordRangeDeletion(startKey, endKey, database.getLatestSequenceNumber());
   }
 
   @Override

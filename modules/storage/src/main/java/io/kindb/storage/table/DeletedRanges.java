@@ -2,6 +2,7 @@ package io.kindb.storage.table;
 
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -37,6 +38,11 @@ final class DeletedRanges {
     var deletions = new ArrayList<>(List.of(ranges));
     deletions.add(range);
     return new DeletedRanges(deletions);
+  }
+
+  DeletedRanges withoutRangesUpTo(long sequence) {
+    return new DeletedRanges(
+        Arrays.stream(ranges).filter(range -> range.sequence > sequence).toList());
   }
 
   /**

@@ -29,7 +29,6 @@ public final class UnflushedWrites {
 
   private static final class Generation {
     final AtomicLongArray words;
-    volatile DeletedRanges deletedRanges = DeletedRanges.EMPTY;
 
     /** No write of the generation has a higher sequence number. */
     long endSequence = Long.MAX_VALUE;
@@ -40,6 +39,7 @@ public final class UnflushedWrites {
   }
 
   private final int wordCount;
+  private volatile DeletedRanges deletedRanges = DeletedRanges.EMPTY;
 
   /** Oldest first. */
   private volatile Generation[] generations;
@@ -63,12 +63,10 @@ public final class UnflushedWrites {
     }
   }
 
-  public void recordRangeDeletion(byte[] startKey, byte[] endKey) {
-    var range = new DeletedRanges.Range(startKey.clone(), endKey.clone(), /* sequence= */ 0);
-    Generation generation = getNewestGeneration();
-    synchronized (generation) {
-      generation.deletedRanges = generation.deletedRanges.withRange(range);
-    }
+  /** {@code sequence} is at least the sequence number of the deletion. */
+  public synchronized void recordRangeDeletion(byte[] startKey, byte[] endKey, long sequence) {
+    var range = new DeletedRanges.Range(startKey.clone(), endKey.clone(), sequence);
+    deletedRanges = deletedRanges.withRange(range);
   }
 
   /**
@@ -76,6 +74,9 @@ public final class UnflushedWrites {
    * TableSet} must already have all writes up to that. One thread at a time calls this method.
    */
   public void forgetFlushedWrites(long flushedSequence, LongSupplier latestSequence) {
+    synchronized (this) {
+      deletedRanges = deletedRanges.withoutRangesUpTo(flushedSequence);
+    }
     dropGenerations(flushedSequence);
     if (generations.length < MAX_GENERATION_COUNT) {
       Generation ended = getNewestGeneration();
@@ -102,13 +103,11 @@ public final class UnflushedWrites {
     int index = computeWordIndex(hash);
     long mask = computeMask(hash);
     for (Generation generation : generations) {
-      if ((generation.words.get(index) & mask) == mask
-          || generation.deletedRanges.findMaxSequence(firstKey, lastKey)
-              != DeletedRanges.NO_SEQUENCE) {
+      if ((generation.words.get(index) & mask) == mask) {
         return true;
       }
     }
-    return false;
+    return deletedRanges.findMaxSequence(firstKey, lastKey) != DeletedRanges.NO_SEQUENCE;
   }
 
   private void dropGenerations(long flushedSequence) {
