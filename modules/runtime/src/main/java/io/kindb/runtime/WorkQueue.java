@@ -19,6 +19,10 @@ public final class WorkQueue<T> {
     entries.add(new Entry<>(priority, submissionCount++, task));
   }
 
+  public Entry<T> getFirst() {
+    return entries.element();
+  }
+
   public Entry<T> removeFirst() {
     return entries.remove();
   }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares one event loop between requests and bulk work (I11). Tasks run in one slice per turn, and
@@ -12,7 +13,8 @@ import java.util.function.Supplier;
  * most one slice and one task.
  *
  * <p>Foreground tasks run first. The other classes alternate, so none starves, and each runs its
- * earliest deadline first. The senders' windows limit how much work reaches a loop.
+ * earliest deadline first. The senders' windows limit how much work reaches a loop, and a {@link
+ * BackgroundPacer} how fast it runs.
  */
 public final class WorkScheduler {
   /** The cost that one task should not exceed. It takes about a millisecond. */
@@ -37,6 +39,8 @@ public final class WorkScheduler {
   private final ArrayDeque<WorkQueue<Task>> backgroundQueues = new ArrayDeque<>();
 
   private final LongReadQueue longReads;
+  private final BackgroundPacer pacer = new BackgroundPacer();
+  private EventLoop.Timer resumeTimer = () -> {};
   private boolean sliceScheduled;
   private boolean isRunningBackgroundTask;
   private boolean foregroundSeen;
@@ -60,10 +64,7 @@ public final class WorkScheduler {
       backgroundQueues.add(queue);
     }
     queue.addTask(priority, task);
-    if (!sliceScheduled) {
-      sliceScheduled = true;
-      loop.executeAtEndOfIteration(this::runSlice);
-    }
+    scheduleSlice();
   }
 
   /**
@@ -86,6 +87,11 @@ public final class WorkScheduler {
     foregroundSeen = true;
   }
 
+  /** Records the time for which a client's evaluation has waited for its reads from the disk. */
+  public void recordClientDelay(long delayNanos) {
+    pacer.recordClientDelay(delayNanos, loop.getMonotonicNanos());
+  }
+
   /** Returns whether the loop has recently served a client, whose latency needs protection. */
   public boolean isServingClients() {
     long nowMillis = loop.getMonotonicMillis();
@@ -105,28 +111,68 @@ public final class WorkScheduler {
     return queuesByOrdinal.get(workClass.ordinal());
   }
 
+  private void scheduleSlice() {
+    if (!sliceScheduled) {
+      sliceScheduled = true;
+      loop.executeAtEndOfIteration(this::runSlice);
+    }
+  }
+
   private void runSlice() {
-    long endNanos = loop.getMonotonicNanos() + SLICE_NANOS;
+    long nowNanos = loop.getMonotonicNanos();
+    long endNanos = nowNanos + SLICE_NANOS;
     do {
-      isRunningBackgroundTask = foregroundQueue.isEmpty();
-      costListener.accept(removeNextTask().run());
+      WorkQueue.Entry<Task> entry = removeNextTask(nowNanos);
+      if (entry == null) {
+        sliceScheduled = false;
+        scheduleResumption(nowNanos);
+        return;
+      }
+      WorkClass workClass = entry.priority().workClass();
+      isRunningBackgroundTask = workClass != WorkClass.FOREGROUND;
+      int cost = entry.task().run();
       isRunningBackgroundTask = false;
+      pacer.recordTask(workClass, cost, nowNanos);
+      costListener.accept(cost);
+      nowNanos = loop.getMonotonicNanos();
       sliceScheduled = !foregroundQueue.isEmpty() || !backgroundQueues.isEmpty();
-    } while (sliceScheduled && loop.getMonotonicNanos() < endNanos);
+    } while (sliceScheduled && nowNanos < endNanos);
     if (sliceScheduled) {
       loop.executeNextIteration(this::runSlice);
     }
   }
 
-  private Task removeNextTask() {
+  /** Returns null if the pacer delays all tasks. */
+  private WorkQueue.@Nullable Entry<Task> removeNextTask(long nowNanos) {
     if (!foregroundQueue.isEmpty()) {
-      return foregroundQueue.removeFirst().task();
+      return foregroundQueue.removeFirst();
     }
-    WorkQueue<Task> queue = backgroundQueues.remove();
-    Task task = queue.removeFirst().task();
-    if (!queue.isEmpty()) {
-      backgroundQueues.add(queue);
+    for (int count = backgroundQueues.size(); count > 0; count--) {
+      WorkQueue<Task> queue = backgroundQueues.remove();
+      WorkQueue.Entry<Task> entry =
+          computeWaitNanos(queue, nowNanos) <= 0 ? queue.removeFirst() : null;
+      if (!queue.isEmpty()) {
+        backgroundQueues.add(queue);
+      }
+      if (entry != null) {
+        return entry;
+      }
     }
-    return task;
+    return null;
+  }
+
+  private void scheduleResumption(long nowNanos) {
+    resumeTimer.cancel();
+    backgroundQueues.stream()
+        .mapToLong(queue -> computeWaitNanos(queue, nowNanos))
+        .min()
+        .ifPresent(
+            waitNanos ->
+                resumeTimer =
+                    loop.schedule(Math.ceilDiv(waitNanos, 1_000_000), this::scheduleSlice));
+  }
+
+  private long computeWaitNanos(WorkQueue<Task> queue, long nowNanos) {
+    return pacer.computeWaitNanos(queue.getFirst().priority(), nowNanos);
   }
 }

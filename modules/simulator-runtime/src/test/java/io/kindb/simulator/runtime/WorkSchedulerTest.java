@@ -46,6 +46,48 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void slowClientReadsLimitYoungCascadesButNoCleanup() {
+    submitTasks("step", WorkPriority.createFifo(WorkClass.CASCADE, loop));
+    runWithClientDelay(/* delayMillis= */ 1, /* durationMillis= */ 1_000);
+    assertThat(completedNames).hasSizeGreaterThan(850);
+
+    runWithClientDelay(/* delayMillis= */ 20, /* durationMillis= */ 2_000);
+    completedNames.clear();
+    runWithClientDelay(/* delayMillis= */ 20, /* durationMillis= */ 1_000);
+    assertThat(completedNames).hasSizeBetween(35, 45);
+
+    submitTasks("cleanup", WorkPriority.createFifo(WorkClass.CLEANUP, loop));
+    runWithClientDelay(/* delayMillis= */ 20, /* durationMillis= */ 1_000);
+    assertThat(completedNames).filteredOn("cleanup"::equals).hasSizeGreaterThan(800);
+  }
+
+  @Test
+  void limitEndsWithoutClientsAndForOldCascades() {
+    runWithClientDelay(/* delayMillis= */ 20, /* durationMillis= */ 1_000);
+    submitTasks("step", WorkPriority.createFifo(WorkClass.CASCADE, loop));
+    simulation.runFor(3_000);
+    assertThat(completedNames).hasSizeGreaterThan(900);
+
+    runWithClientDelay(/* delayMillis= */ 20, /* durationMillis= */ 27_000);
+    completedNames.clear();
+    runWithClientDelay(/* delayMillis= */ 20, /* durationMillis= */ 1_000);
+    assertThat(completedNames).hasSizeGreaterThan(800);
+  }
+
+  private void submitTasks(String name, WorkPriority priority) {
+    for (int count = 0; count < 10_000; count++) {
+      submitTask(name, priority);
+    }
+  }
+
+  private void runWithClientDelay(long delayMillis, long durationMillis) {
+    for (long millis = 0; millis < durationMillis; millis += 10) {
+      loop.execute(() -> loop.getScheduler().recordClientDelay(delayMillis * 1_000_000));
+      simulation.runFor(10);
+    }
+  }
+
+  @Test
   void operationWaitsForForegroundTasksAndYieldsItsFailure() {
     var failure = new IllegalStateException("the scan failed");
     Promise<Unit> result =

@@ -297,7 +297,16 @@ public final class TieredSession implements StorageSession {
 
   /** Completes when all {@code loads} have their results. */
   Promise<Unit> runLoads(List<Load> loads, boolean isBackground, boolean isUrgent) {
-    return (isBackground ? backgroundLoadQueue : loadQueue).runLoads(loads, isUrgent);
+    if (isBackground) {
+      return backgroundLoadQueue.runLoads(loads, isUrgent);
+    }
+    Promise<Unit> loaded = loadQueue.runLoads(loads, isUrgent);
+    if (loads.size() < LoadQueue.MAX_BATCH_SIZE) {
+      long startNanos = loop.getMonotonicNanos();
+      loaded.onValue(
+          _ -> loop.getScheduler().recordClientDelay(loop.getMonotonicNanos() - startNanos));
+    }
+    return loaded;
   }
 
   /**

@@ -17,6 +17,7 @@ import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -297,7 +298,23 @@ public final class TombstoneTracker {
     permits.handleTick();
   }
 
+  /** A client asks all partitions at once, so their passes over the tombstones take turns. */
   public Promise<PartitionResponse> listRunningRoots() {
+    return tombstonesByRowKey.isEmpty()
+        ? describeRunningRoots()
+        : leadership
+            .context
+            .loop()
+            .getScheduler()
+            .runOperation(
+                WorkClass.FOREGROUND,
+                () ->
+                    leadership.isActive()
+                        ? describeRunningRoots()
+                        : Promise.of(leadership.createNotLeader()));
+  }
+
+  private Promise<PartitionResponse> describeRunningRoots() {
     var progressByCascadeId = new TreeMap<TransactionId, PartitionResponse.CascadeProgress>();
     Stream<PartitionResponse.CascadeProgress> heapProgress =
         tombstonesByRowKey.values().stream()
