@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable version of the schema with all its constraints. Lists are ordered by id.
@@ -103,6 +104,17 @@ public record Catalog(
 
   public List<EnumType> listEnumTypes() {
     return streamObjects(EnumType.class).toList();
+  }
+
+  public @Nullable UserType findUserType(NamespaceKey namespace, String name) {
+    for (CatalogObject object : objects) {
+      if (object instanceof UserType type
+          && type.name().equals(name)
+          && type.getNamespace().equals(namespace)) {
+        return type;
+      }
+    }
+    return null;
   }
 
   public <T extends CatalogObject> Stream<T> streamObjects(Class<T> type) {

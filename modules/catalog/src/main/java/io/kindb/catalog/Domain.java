@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A domain of the schema {@code public}. Its values have {@code baseType}.
+ * A domain. Its values have {@code baseType}.
  *
  * @param defaultExpression SQL text, or null
  */
@@ -21,8 +21,9 @@ public record Domain(
     ColumnType baseType,
     boolean notNull,
     @Nullable String defaultExpression,
-    List<Check> checks)
-    implements CatalogObject {
+    List<Check> checks,
+    @Since(7) @Nullable String userSchemaName)
+    implements CatalogObject, UserType {
   /** The name by which a check reads the value. */
   public static final String VALUE_NAME = "value";
 
@@ -44,15 +45,17 @@ public record Domain(
   }
 
   public Domain withName(String newName) {
-    return new Domain(id, databaseId, newName, baseType, notNull, defaultExpression, checks);
+    return new Domain(
+        id, databaseId, newName, baseType, notNull, defaultExpression, checks, userSchemaName);
   }
 
   public Domain withNotNull(boolean isNotNull) {
-    return new Domain(id, databaseId, name, baseType, isNotNull, defaultExpression, checks);
+    return new Domain(
+        id, databaseId, name, baseType, isNotNull, defaultExpression, checks, userSchemaName);
   }
 
   public Domain withDefault(@Nullable String expression) {
-    return new Domain(id, databaseId, name, baseType, notNull, expression, checks);
+    return new Domain(id, databaseId, name, baseType, notNull, expression, checks, userSchemaName);
   }
 
   /** As in PostgreSQL, the checks are tested in the order of their names. */
@@ -64,6 +67,7 @@ public record Domain(
         baseType,
         notNull,
         defaultExpression,
-        newChecks.sorted(Comparator.comparing(Check::name)).toList());
+        newChecks.sorted(Comparator.comparing(Check::name)).toList(),
+        userSchemaName);
   }
 }

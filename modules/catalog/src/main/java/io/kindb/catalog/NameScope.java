@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where a session resolves names: its database, and the schemas of its {@code search_path}. */
@@ -11,6 +12,24 @@ public record NameScope(int databaseId, List<String> searchPath) {
 
   public static final NameScope DEFAULT =
       new NameScope(DatabaseEntry.DEFAULT.id(), List.of(NamespaceKey.PUBLIC_NAME));
+
+  /** Returns the scope of stored text, in which a type without a schema is in {@code public}. */
+  public NameScope getStoredScope() {
+    return new NameScope(databaseId, DEFAULT.searchPath);
+  }
+
+  /**
+   * Returns whether the name of {@code type} finds it. Requests {@code catalog} only if an earlier
+   * schema could hide it.
+   */
+  public boolean isVisible(UserType type, Supplier<Catalog> catalog) {
+    int pathIndex = searchPath.indexOf(type.getNamespace().schemaName());
+    return pathIndex >= 0
+        && searchPath.subList(0, pathIndex).stream()
+            .allMatch(
+                schemaName ->
+                    catalog.get().findUserType(getNamespace(schemaName), type.name()) == null);
+  }
 
   public NamespaceKey getNamespace(String schemaName) {
     return new NamespaceKey(databaseId, schemaName);

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A function in SQL or PL/pgSQL.
  *
- * @param returnTableName if the result is a row of a table in the same schema, its name, or else
- *     empty
+ * @param returnTableName if the result is a row of a table, its name, or else empty
+ * @param returnSchemaName the schema of that table, or null if it is the function's
  * @param settings the names and values of its SET clauses, in turns
  * @param calledNames includes the names of the functions that {@code body} calls
  */
@@ -32,7 +32,8 @@ public record Routine(
     List<String> settings,
     String body,
     Access access,
-    List<String> calledNames)
+    List<String> calledNames,
+    @Since(7) @Nullable String returnSchemaName)
     implements CatalogObject {
   /** The result type of a trigger function. */
   public static final int TRIGGER_TYPE_OID = 2279;
@@ -101,6 +102,12 @@ public record Routine(
     return listInputs().stream().map(Parameter::typeOid).toList();
   }
 
+  public NamespaceKey getReturnNamespace() {
+    return returnSchemaName == null
+        ? namespace
+        : new NamespaceKey(namespace.databaseId(), returnSchemaName);
+  }
+
   public boolean isVolatile() {
     return volatility == Volatility.VOLATILE;
   }
@@ -144,6 +151,7 @@ public record Routine(
         settings,
         body,
         access,
-        calledNames);
+        calledNames,
+        returnSchemaName);
   }
 }

@@ -51,6 +51,9 @@ public enum ClusterFeature {
   /** Prepares and global barriers name their tables, and a barrier delays no other commits. */
   TABLE_SCOPES(7),
 
+  /** An enum, a domain or a function's row type can be in any schema. */
+  TYPES_IN_SCHEMAS(7),
+
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4);
 

@@ -16,17 +16,17 @@ record DomainStatements(
     List<String> creations, List<String> defaults, List<String> unvalidatedChecks) {
   private static final String DOMAINS_QUERY =
       """
-      SELECT oid, concat('CREATE DOMAIN public.', quote_ident(typname), ' AS ', format_type(typbasetype, typtypmod),
+      SELECT oid, concat('CREATE DOMAIN ', oid::regtype, ' AS ', format_type(typbasetype, typtypmod),
         CASE WHEN typnotnull THEN ' NOT NULL' END)
       FROM pg_catalog.pg_type WHERE typtype = 'd'""";
 
   private static final String DEFAULTS_QUERY =
       """
-      SELECT 'ALTER DOMAIN public.' || quote_ident(typname) || ' SET DEFAULT ' || typdefault
+      SELECT 'ALTER DOMAIN ' || oid::regtype::text || ' SET DEFAULT ' || typdefault
       FROM pg_catalog.pg_type WHERE typtype = 'd' AND typdefault IS NOT NULL""";
 
   private static final String NAMES_QUERY =
-      "SELECT oid, quote_ident(typname) FROM pg_catalog.pg_type WHERE typtype = 'd'";
+      "SELECT oid, oid::regtype::text FROM pg_catalog.pg_type WHERE typtype = 'd'";
 
   private static final String CHECKS_QUERY =
       """
@@ -50,7 +50,7 @@ record DomainStatements(
         clausesByOid.merge(check.domainOid, check.clause, String::concat);
       } else {
         unvalidatedChecks.add(
-            "ALTER DOMAIN public.%s ADD%s%s"
+            "ALTER DOMAIN %s ADD%s%s"
                 .formatted(
                     namesByOid.get(check.domainOid),
                     check.clause,

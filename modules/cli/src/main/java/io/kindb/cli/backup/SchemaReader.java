@@ -273,9 +273,9 @@ final class SchemaReader {
                     Collectors.mapping(EnumLabel::literal, Collectors.joining(", "))));
     return snapshot
         .queryRows(
-            "SELECT oid, quote_ident(typname) FROM pg_catalog.pg_type WHERE typtype = 'e'",
+            "SELECT oid, oid::regtype::text FROM pg_catalog.pg_type WHERE typtype = 'e'",
             row ->
-                "CREATE TYPE public.%s AS ENUM (%s)"
+                "CREATE TYPE %s AS ENUM (%s)"
                     .formatted(row.getString(2), labelsByOid.getOrDefault(row.getLong(1), "")))
         .stream()
         .sorted()

@@ -84,7 +84,13 @@ final class SessionFunctions {
     registry.addNullAccepting(
         Signature.of("pg_typeof", REGTYPE, ANY),
         arguments ->
-            new ObjectReference(arguments.getType(0).getOid(), arguments.getType(0).getSqlName()));
+            new ObjectReference(
+                arguments.getType(0).getOid(),
+                arguments
+                    .getType(0)
+                    .formatName(
+                        arguments.getContext().getNameScope(),
+                        arguments.getContext()::getCatalog)));
     registry.addImmutable(
         Signature.of("quote_ident", TEXT, TEXT),
         arguments -> Identifiers.quoteIdentifier(arguments.getText(0)));

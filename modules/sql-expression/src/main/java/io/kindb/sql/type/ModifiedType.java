@@ -1,9 +1,11 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.ValueCodec;
@@ -40,7 +42,7 @@ public record ModifiedType(SqlType type, int modifier) {
 
   /** Resolves a type as a statement names it, and validates its modifiers. */
   public static ModifiedType resolve(TypeName name, Supplier<List<EnumType>> enumTypes) {
-    SqlType type = SqlType.findByInternalName(name.name(), enumTypes);
+    SqlType type = SqlType.findByName(name, enumTypes);
     if (type == null) {
       throw PostgresList.TYPES.containsName(name.name()) || ExtensionNames.isTypeName(name.name())
           ? SqlException.createUnsupported("the type " + name.name())
@@ -53,11 +55,16 @@ public record ModifiedType(SqlType type, int modifier) {
 
   /** Returns the name by which a statement would specify this type, without the modifier. */
   public static TypeName createTypeName(SqlType type) {
-    return new TypeName(type.getScalarType().getInternalName(), List.of(), type.isArray());
+    return new ModifiedType(type, -1).toTypeName();
   }
 
   /** As {@link #createTypeName}, with the modifier. */
   public TypeName toTypeName() {
+    EnumType enumType = type.findEnumType();
+    if (enumType != null) {
+      return TypeName.createQualified(
+          enumType.getNamespace().schemaName(), enumType.name(), List.of(), type.isArray());
+    }
     SqlType scalarType = type.getScalarType();
     List<Integer> modifiers =
         modifier < 0
@@ -95,6 +102,11 @@ public record ModifiedType(SqlType type, int modifier) {
           type.getSqlName().replaceFirst(" ", "(" + modifier + ") ");
       default -> type.getSqlName();
     };
+  }
+
+  /** As {@link #formatDeclaration()}, for a statement that runs in {@code scope}. */
+  public String formatDeclaration(NameScope scope, Supplier<Catalog> catalog) {
+    return type.findEnumType() == null ? formatDeclaration() : type.formatName(scope, catalog);
   }
 
   /** As {@link #formatName}, for a statement, in which "character" would mean character(1). */

@@ -4,10 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.UserType;
+import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.Identifiers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -162,7 +166,7 @@ public final class SqlType {
                   TypeKind.ENUM,
                   definition.id(),
                   definition.name(),
-                  Identifiers.quoteIdentifier(definition.name()));
+                  formatName(definition, definition.userSchemaName() != null));
           type.enumType = definition;
           return type.createArrayType(definition.getArrayTypeId()).getElementType();
         });
@@ -216,16 +220,25 @@ public final class SqlType {
     return internalName.equals("xid8") ? BIGINT : TYPES_BY_NAME.get(internalName);
   }
 
-  /** Requests {@code enumTypes} only if no built-in type has the name. */
-  public static @Nullable SqlType findByInternalName(
-      String internalName, Supplier<List<EnumType>> enumTypes) {
-    SqlType type = findByInternalName(internalName);
+  /**
+   * Ignores the modifiers and brackets of {@code name}. Requests {@code enumTypes} only if no
+   * built-in type has it.
+   */
+  public static @Nullable SqlType findByName(TypeName name, Supplier<List<EnumType>> enumTypes) {
+    SqlType type = findByInternalName(name.name());
     return type != null
         ? type
-        : streamEnumTypes(enumTypes.get())
-            .filter(candidate -> candidate.internalName.equals(internalName))
+        : streamEnumTypes(enumTypes.get().stream().filter(name::refersTo).toList())
+            .filter(candidate -> candidate.internalName.equals(name.getLocalName()))
             .findFirst()
             .orElse(null);
+  }
+
+  public static String formatName(UserType type, boolean includesSchema) {
+    return (includesSchema
+            ? Identifiers.quoteIdentifier(type.getNamespace().schemaName()) + "."
+            : "")
+        + Identifiers.quoteIdentifier(type.name());
   }
 
   public TypeKind getKind() {
@@ -241,7 +254,18 @@ public final class SqlType {
     return internalName;
   }
 
-  /** Returns the name that error messages and {@code format_type} use. */
+  /**
+   * Returns the name that {@code format_type} gives: an enum has its schema unless {@code scope}
+   * finds it.
+   */
+  public String formatName(NameScope scope, Supplier<Catalog> catalog) {
+    EnumType definition = findEnumType();
+    return definition == null
+        ? sqlName
+        : formatName(definition, !scope.isVisible(definition, catalog)) + (isArray() ? "[]" : "");
+  }
+
+  /** Returns the name that error messages and stored text use. */
   public String getSqlName() {
     return sqlName;
   }

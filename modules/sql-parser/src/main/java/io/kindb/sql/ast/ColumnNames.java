@@ -38,7 +38,7 @@ public final class ColumnNames {
 
   private static String deriveFallbackName(Expression expression) {
     return switch (expression) {
-      case Expression.Cast cast -> cast.type().name();
+      case Expression.Cast cast -> cast.type().getLocalName();
       case Expression.Subscript subscript -> deriveFallbackName(subscript.array());
       case Expression.Collate collate -> deriveFallbackName(collate.operand());
       case Expression.Case _ -> "case";

@@ -314,7 +314,7 @@ public final class SqlFormatter {
           case "float8" -> "double precision";
           case "varchar" -> "character varying";
           case "numeric", "timestamp", "time", "interval" -> type.name();
-          default -> quoteIdentifier(type.name());
+          default -> quoteIdentifier(type.getLocalName());
         };
     String modifiers =
         type.modifiers().isEmpty()
@@ -322,7 +322,8 @@ public final class SqlFormatter {
             : type.modifiers().stream()
                 .map(String::valueOf)
                 .collect(Collectors.joining(",", "(", ")"));
-    return name + modifiers + (type.array() ? "[]" : "");
+    String schema = type.qualifiedName() == null ? "" : quoteIdentifier(type.getSchemaName()) + ".";
+    return schema + name + modifiers + (type.array() ? "[]" : "");
   }
 
   private static String formatQualifier(@Nullable QualifiedName table) {

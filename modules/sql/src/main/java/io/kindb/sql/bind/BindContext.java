@@ -113,6 +113,11 @@ public final class BindContext {
     return getCatalog().listEnumTypes();
   }
 
+  /** Returns the scope of the type names in the query that is being bound. */
+  NameScope getTypeScope() {
+    return isBindingStoredView() ? nameScope.getStoredScope() : nameScope;
+  }
+
   NameScope getNameScope() {
     return nameScope;
   }

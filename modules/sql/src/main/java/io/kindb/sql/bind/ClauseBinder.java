@@ -2,6 +2,7 @@ package io.kindb.sql.bind;
 
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.ColumnNames;
 import io.kindb.sql.ast.Expression;
@@ -35,6 +36,7 @@ final class ClauseBinder {
   private final ExpressionBinder binder;
   private final CallBinder callBinder;
   private final KeyExpressions keys;
+  private final NameScope typeScope;
 
   /** Creates the binder of a clause that allows no aggregate, window or set-returning call. */
   ClauseBinder(Scope scope, String clause) {
@@ -52,7 +54,14 @@ final class ClauseBinder {
       CallCollector calls,
       Set<CallBinder.Kind> allowedKinds,
       KeyExpressions keys) {
-    this(scope, clause, calls, allowedKinds, keys, scope.environment().context()::getEnumTypes);
+    this(
+        scope,
+        clause,
+        calls,
+        allowedKinds,
+        keys,
+        scope.environment().context()::getEnumTypes,
+        scope.environment().context().getTypeScope());
   }
 
   /** Creates the binder of a stored expression, which can name only {@code enumTypes}. */
@@ -63,7 +72,8 @@ final class ClauseBinder {
         new CallCollector(0),
         EnumSet.noneOf(CallBinder.Kind.class),
         new KeyExpressions(List.of(), /* grouped= */ false),
-        enumTypes);
+        enumTypes,
+        scope.environment().context().getNameScope().getStoredScope());
   }
 
   private ClauseBinder(
@@ -72,8 +82,10 @@ final class ClauseBinder {
       CallCollector calls,
       Set<CallBinder.Kind> allowedKinds,
       KeyExpressions keys,
-      Supplier<List<EnumType>> enumTypes) {
+      Supplier<List<EnumType>> enumTypes,
+      NameScope typeScope) {
     this.keys = keys;
+    this.typeScope = typeScope;
     this.scope = scope;
     BindingScope nodes = this::interceptNode;
     binder = getContext().createBinder(nodes.withEnumTypes(enumTypes));
@@ -136,7 +148,8 @@ final class ClauseBinder {
                   0,
                   item.expression() instanceof Expression.Cast cast
                       && findDomain(cast.type()) == null
-                      && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
+                      && ModifiedType.resolve(qualifyType(cast.type()), getContext()::getEnumTypes)
+                              .modifier()
                           < 0,
                   null));
         }
@@ -175,7 +188,7 @@ final class ClauseBinder {
                       .toList()));
       case Expression.FieldSelection(Expression row, String field) -> bindAliasField(row, field);
       case Expression.FunctionCall call -> bindCall(call);
-      case Expression.Cast cast -> bindDomainCast(cast);
+      case Expression.Cast cast -> bindUserTypeCast(cast);
       case Expression.Exists(Query query) ->
           keys.bindNode(scope, node, () -> new SubqueryBinder(this, query).bindExists());
       case Expression.ScalarSubquery(Query query) ->
@@ -236,12 +249,15 @@ final class ClauseBinder {
         && getContext().getParameterTypes().isVoid(number);
   }
 
-  /** Returns null for a cast to any other type. */
-  private @Nullable BoundExpression bindDomainCast(Expression.Cast cast) {
+  /** Returns null for a cast whose type the expression binder finds by itself. */
+  private @Nullable BoundExpression bindUserTypeCast(Expression.Cast cast) {
+    rejectRowType(cast.type());
     Domain domain = findDomain(cast.type());
     if (domain == null) {
-      rejectRowType(cast.type());
-      return null;
+      TypeName name = qualifyType(cast.type());
+      return name.equals(cast.type())
+          ? null
+          : binder.bind(new Expression.Cast(cast.operand(), name));
     }
     var baseCast =
         new Expression.Cast(cast.operand(), ModifiedType.of(domain.baseType()).toTypeName());
@@ -250,16 +266,18 @@ final class ClauseBinder {
 
   private void rejectRowType(TypeName name) {
     if (!ModifiedType.isTypeName(name.name())
-        && UserTypes.findType(getContext().getCatalog(), name.name()) == null
-        && RoutineTypes.findRowTable(name, getContext()::getCatalog, getContext().getNameScope())
-            != null) {
+        && RoutineTypes.findRowTable(name, getContext()::getCatalog, typeScope) != null) {
       throw SqlException.createUnsupported(
           "a cast to the row type of table \"%s\"".formatted(name.name()));
     }
   }
 
-  private @Nullable Domain findDomain(TypeName name) {
-    return UserTypes.findDomain(getContext()::getCatalog, name);
+  @Nullable Domain findDomain(TypeName name) {
+    return UserTypes.findDomain(getContext()::getCatalog, typeScope, name);
+  }
+
+  TypeName qualifyType(TypeName name) {
+    return UserTypes.qualifyName(getContext()::getCatalog, typeScope, name);
   }
 
   private BoundExpression bindSubqueryComparison(Expression.SubqueryComparison comparison) {

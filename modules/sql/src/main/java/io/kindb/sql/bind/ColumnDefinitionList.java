@@ -6,7 +6,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression.FunctionCall;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.TypeName;
-import io.kindb.sql.ddl.UserTypes;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.CastContext;
 import io.kindb.sql.expression.JsonRecords;
@@ -16,7 +15,6 @@ import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds {@code call AS name (column type, ...)}, for a function that returns {@code record}. */
 record ColumnDefinitionList(ClauseBinder binder, FromItem.Alias alias) {
@@ -69,18 +67,14 @@ record ColumnDefinitionList(ClauseBinder binder, FromItem.Alias alias) {
         context
             .getCoercer()
             .coerce(RowValues.selectField(row, index), type, CastContext.ASSIGNMENT);
-    Domain domain = findDomain(alias.columnTypes().get(index));
+    Domain domain = binder.findDomain(alias.columnTypes().get(index));
     return domain == null ? value : context.getCoercer().testDomain(value, domain);
   }
 
   private ModifiedType resolveType(TypeName name) {
-    Domain domain = findDomain(name);
+    Domain domain = binder.findDomain(name);
     return domain != null
         ? ModifiedType.of(domain.baseType())
-        : ModifiedType.resolve(name, binder.getContext()::getEnumTypes);
-  }
-
-  private @Nullable Domain findDomain(TypeName name) {
-    return UserTypes.findDomain(binder.getContext()::getCatalog, name);
+        : ModifiedType.resolve(binder.qualifyType(name), binder.getContext()::getEnumTypes);
   }
 }

@@ -3,11 +3,10 @@ package io.kindb.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.Dependency;
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.UserType;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.QualifiedName;
@@ -17,11 +16,13 @@ import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.UserTypes;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.QueryFormatter;
+import io.kindb.sql.type.SqlType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -45,7 +46,7 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
   private final IdentityHashMap<FromItem, String> aliasesByItem = new IdentityHashMap<>();
   private final Set<String> usedAliases = new HashSet<>();
   private final SortedMap<Integer, SortedSet<Integer>> columnIdsByRelationId = new TreeMap<>();
-  private final SortedSet<String> typeNames = new TreeSet<>();
+  private final Set<Dependency> typeDependencies = new LinkedHashSet<>();
 
   /** The text gets the names that the objects have in {@code renamedCatalog}. */
   QueryNormalizer(
@@ -73,10 +74,7 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
                   relation.getName(),
                   List.copyOf(columnIds)));
         });
-    typeNames.forEach(
-        name ->
-            dependencies.add(
-                new Dependency(Dependency.Kind.TYPE, NamespaceKey.PUBLIC_NAME, name, List.of())));
+    dependencies.addAll(typeDependencies);
     // A rewrite changes the order of the ids.
     dependencies.sort(
         Comparator.comparing(Dependency::kind)
@@ -159,9 +157,12 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
   }
 
   private TypeName mapType(TypeName type) {
-    CatalogObject definition = UserTypes.findType(context.getCatalog(), type.name());
+    UserType definition =
+        SqlType.findByInternalName(type.name()) != null
+            ? null
+            : UserTypes.findType(context.getCatalog(), context.getTypeScope(), type);
     if (definition == null) {
-      return type;
+      return type.omitPublicSchema();
     }
     String name =
         renamedCatalog.objects().stream()
@@ -169,8 +170,10 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
             .findFirst()
             .orElseThrow()
             .name();
-    typeNames.add(name);
-    return new TypeName(name, type.modifiers(), type.array());
+    String schemaName = definition.getNamespace().schemaName();
+    typeDependencies.add(new Dependency(Dependency.Kind.TYPE, schemaName, name, List.of()));
+    boolean isArray = type.array() || !type.getLocalName().equals(definition.name());
+    return TypeName.createQualified(schemaName, name, type.modifiers(), isArray).omitPublicSchema();
   }
 
   @Override

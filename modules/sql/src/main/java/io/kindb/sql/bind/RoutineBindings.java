@@ -102,7 +102,10 @@ public final class RoutineBindings {
     var arguments = new ArrayList<BoundExpression>();
     // A default names no column or variable of the caller.
     var defaults =
-        new ClauseBinder(Scope.createEmpty(Environment.createRoot(context)), "DEFAULT expressions");
+        new ClauseBinder(
+            Scope.createEmpty(Environment.createRoot(context)),
+            "DEFAULT expressions",
+            context::getEnumTypes);
     for (Routine.Parameter parameter : routine.listInputs()) {
       BoundExpression argument = match.arguments().get(arguments.size());
       arguments.add(

@@ -210,19 +210,12 @@ final class CatalogDraft {
     return getCatalog().listEnumTypes();
   }
 
-  @Nullable EnumType findEnumType(QualifiedName name) {
-    return name.schema() == null || name.schema().equals(NamespaceKey.PUBLIC_NAME)
-        ? getCatalog().findObject(EnumType.class, name.name()).orElse(null)
-        : null;
-  }
-
   /**
    * Throws 42710 if a type has {@code name}. As in PostgreSQL, each table has a type of its name.
    */
   void claimTypeName(QualifiedName name) {
     CatalogRelation relation = findRelation(name);
-    if ((NamespaceKey.PUBLIC_NAME.equals(name.schema())
-            && UserTypes.findType(getCatalog(), name.name()) != null)
+    if (UserTypes.findType(getClusterCatalog(), scope, name) != null
         || relation instanceof CatalogRelation.OfTable
         || relation instanceof CatalogRelation.OfView) {
       throw new SqlException(

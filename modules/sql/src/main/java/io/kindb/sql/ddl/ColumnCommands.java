@@ -93,7 +93,7 @@ final class ColumnCommands {
             .withGenerationAndDomain(
                 null,
                 serialType == null
-                    ? UserTypes.findDomain(draft::getCatalog, definition.type())
+                    ? UserTypes.findDomain(draft::getCatalog, draft.getScope(), definition.type())
                     : null);
     draft.editTable(tableId, table -> table.columns.add(column));
     if (serialType != null) {

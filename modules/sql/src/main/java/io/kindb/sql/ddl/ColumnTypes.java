@@ -8,7 +8,6 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.type.ModifiedType;
@@ -20,15 +19,16 @@ final class ColumnTypes {
   private ColumnTypes() {}
 
   static ColumnType resolveType(CatalogDraft draft, TypeName name) {
-    Domain domain = UserTypes.findDomain(draft::getCatalog, name);
-    if (domain == null
-        && draft.findEnumType(QualifiedName.of(name.name())) == null
-        && RoutineTypes.findRowTable(name, draft::getCatalog, draft.getScope()) != null) {
+    if (RoutineTypes.findRowTable(name, draft::getCatalog, draft.getScope()) != null) {
       throw SqlException.createUnsupported("a column of the row type " + name.name());
     }
+    Domain domain = UserTypes.findDomain(draft::getCatalog, draft.getScope(), name);
     return domain != null
         ? domain.baseType()
-        : ModifiedType.resolve(name, draft::getEnumTypes).toColumnType();
+        : ModifiedType.resolve(
+                UserTypes.qualifyName(draft::getCatalog, draft.getScope(), name),
+                draft::getEnumTypes)
+            .toColumnType();
   }
 
   /** Throws 42704 unless a key or an index can have a column of {@code type}. */

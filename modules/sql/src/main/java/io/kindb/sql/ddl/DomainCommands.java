@@ -2,7 +2,6 @@ package io.kindb.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Domain;
@@ -11,12 +10,12 @@ import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.UserType;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.DdlCommand.DomainCommand;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TableConstraint;
-import io.kindb.sql.type.ModifiedType;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -39,7 +38,7 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
       }
       case DomainCommand.RenameDomain(QualifiedName name, String newName) -> {
         Domain domain = resolveDomain(name);
-        UserTypes.claimName(draft, newName);
+        UserTypes.claimName(draft, domain.getNamespace(), newName);
         replaceDomain(domain.withName(newName), false);
       }
       case DomainCommand.SetDomainOwner setOwner -> {
@@ -51,13 +50,11 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
   }
 
   private void createDomain(DomainCommand.Create command) {
-    if (!draft.resolveNewNamespace(command.name()).isPublic()) {
-      throw SqlException.createUnsupported("a domain in a schema other than public");
-    }
-    UserTypes.claimName(draft, command.name().name());
+    NamespaceKey namespace = draft.resolveNewNamespace(command.name());
+    UserTypes.claimName(draft, namespace, command.name().name());
     ColumnType baseType = ColumnTypes.resolveType(draft, command.type());
     if (baseType.enumType() != null
-        || UserTypes.findDomain(draft::getCatalog, command.type()) != null) {
+        || UserTypes.findDomain(draft::getCatalog, draft.getScope(), command.type()) != null) {
       throw SqlException.createUnsupported("a domain over an enum or another domain");
     }
     var domain =
@@ -68,7 +65,8 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
             baseType,
             false,
             null,
-            List.of());
+            List.of(),
+            namespace.findUserSchemaName());
     for (AlterAction action : command.actions()) {
       domain = applyAction(domain, action);
     }
@@ -221,14 +219,11 @@ record DomainCommands(CatalogDraft draft, StoredExpressions expressions, RoleCom
   }
 
   private @Nullable Domain findDomain(QualifiedName name, boolean ifExists) {
-    CatalogObject type =
-        name.schema() == null || name.schema().equals(NamespaceKey.PUBLIC_NAME)
-            ? UserTypes.findType(draft.getCatalog(), name.name())
-            : null;
+    UserType type = UserTypes.findTarget(draft, name);
     if (type instanceof Domain domain) {
       return domain;
     }
-    if (type != null || ModifiedType.isTypeName(name.name())) {
+    if (type != null || UserTypes.isBuiltIn(name)) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name.name() + " is not a domain");
     }
     draft.skipMissingObject(

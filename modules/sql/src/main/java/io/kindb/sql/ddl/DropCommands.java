@@ -9,6 +9,7 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.UserType;
 import io.kindb.catalog.View;
 import io.kindb.sql.ast.AlterAction.DropColumn;
 import io.kindb.sql.ast.AlterAction.DropConstraint;
@@ -276,12 +277,12 @@ final class DropCommands {
     }
   }
 
-  /** Drops the stored expressions with a cast to the type {@code name}, which has been dropped. */
-  void dropTypeDependents(String name) {
-    String description = "type " + Identifiers.quoteIdentifier(name);
+  /** Drops the stored expressions with a cast to {@code type}, which has been dropped. */
+  void dropTypeDependents(UserType type) {
+    String description = "type " + Identifiers.quoteIdentifier(type.name());
     for (StoredText stored : StoredText.listTexts(draft)) {
       if (stored.containsNode(
-          node -> node instanceof Expression.Cast cast && cast.type().name().equals(name))) {
+          node -> node instanceof Expression.Cast cast && cast.type().refersTo(type))) {
         dependents.add(new Dependent(stored.description(), description));
         stored.dropText();
       }

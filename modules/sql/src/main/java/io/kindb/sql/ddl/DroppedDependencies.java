@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Dependency;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.View;
 import io.kindb.sql.ast.QualifiedName;
@@ -39,18 +40,21 @@ final class DroppedDependencies {
       views.forEach(
           view ->
               view.dependencies().stream()
-                  .flatMap(finder::describeIfDropped)
+                  .flatMap(dependency -> finder.describeIfDropped(view, dependency))
                   .findFirst()
                   .ifPresent(description -> descriptionsByView.put(view, description)));
     }
     return descriptionsByView;
   }
 
-  private Stream<String> describeIfDropped(Dependency dependency) {
+  private Stream<String> describeIfDropped(View view, Dependency dependency) {
     String name = Identifiers.quoteIdentifier(dependency.name());
     return switch (dependency.kind()) {
       case TYPE ->
-          UserTypes.findType(catalog, dependency.name()) == null
+          catalog.findUserType(
+                      new NamespaceKey(view.namespace().databaseId(), dependency.schemaName()),
+                      dependency.name())
+                  == null
               ? Stream.of("type " + name)
               : Stream.empty();
       case RELATION ->

@@ -6,13 +6,14 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.UserType;
 import io.kindb.sql.ast.DdlCommand.TypeCommand;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.Identifiers;
-import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.TypeErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -62,8 +63,8 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
       case TypeCommand.RenameLabel rename -> renameLabel(rename);
       case TypeCommand.RenameType(QualifiedName name, String newName) -> {
         EnumType type = resolveType(name);
-        UserTypes.claimName(draft, newName);
-        replaceType(type, new EnumType(type.id(), type.databaseId(), newName, type.labels()));
+        UserTypes.claimName(draft, type.getNamespace(), newName);
+        replaceType(type, type.withName(newName));
       }
       case TypeCommand.SetTypeOwner setOwner -> {
         resolveType(setOwner.name());
@@ -74,10 +75,8 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
   }
 
   private void createType(TypeCommand.Create command) {
-    if (!draft.resolveNewNamespace(command.name()).isPublic()) {
-      throw SqlException.createUnsupported("an enum in a schema other than public");
-    }
-    UserTypes.claimName(draft, command.name().name());
+    NamespaceKey namespace = draft.resolveNewNamespace(command.name());
+    UserTypes.claimName(draft, namespace, command.name().name());
     checkLabelCount(command.labels().size());
     if (Set.copyOf(command.labels()).size() < command.labels().size()) {
       throw new SqlException(
@@ -89,7 +88,11 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
     command.labels().forEach(text -> labels.add(createLabel(text, labels.size() * POSITION_STEP)));
     draft.putObject(
         new EnumType(
-            typeId, draft.getScope().databaseId(), command.name().name(), List.copyOf(labels)));
+            typeId,
+            draft.getScope().databaseId(),
+            command.name().name(),
+            List.copyOf(labels),
+            namespace.findUserSchemaName()));
   }
 
   private void addLabel(TypeCommand.AddLabel command) {
@@ -105,7 +108,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
             ? labels.size()
             : resolveLabelIndex(type, command.neighbor()) + (command.before() ? 0 : 1);
     labels.add(index, createLabel(command.label(), choosePosition(labels, index)));
-    replaceType(type, new EnumType(type.id(), type.databaseId(), type.name(), List.copyOf(labels)));
+    replaceType(type, type.withLabels(labels));
   }
 
   private static long choosePosition(List<EnumType.Label> labels, int index) {
@@ -133,7 +136,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
     var labels = new ArrayList<>(type.labels());
     EnumType.Label label = labels.get(index);
     labels.set(index, new EnumType.Label(label.id(), command.newLabel(), label.position(), false));
-    replaceType(type, new EnumType(type.id(), type.databaseId(), type.name(), List.copyOf(labels)));
+    replaceType(type, type.withLabels(labels));
   }
 
   private void replaceType(EnumType oldType, EnumType newType) {
@@ -192,15 +195,16 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
   }
 
   private @Nullable EnumType findType(QualifiedName name) {
-    if (UserTypes.findType(draft.getCatalog(), name.name()) instanceof Domain) {
+    UserType type = UserTypes.findTarget(draft, name);
+    if (type instanceof Domain) {
       throw SqlException.createUnsupported("ALTER TYPE or DROP TYPE of a domain")
           .withField(SqlException.Field.HINT, "Use ALTER DOMAIN or DROP DOMAIN.");
     }
-    if (ModifiedType.isTypeName(name.name())
-        || draft.findRelation(name) instanceof CatalogRelation.OfTable) {
+    if (UserTypes.isBuiltIn(name)
+        || (type == null && draft.findRelation(name) instanceof CatalogRelation.OfTable)) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name.name() + " is not an enum");
     }
-    return draft.findEnumType(name);
+    return (EnumType) type;
   }
 
   private EnumType.Label createLabel(String text, long position) {

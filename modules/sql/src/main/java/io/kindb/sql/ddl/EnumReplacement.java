@@ -50,10 +50,13 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
 
   private Expression renameType(Expression node) {
     if (node instanceof Expression.Cast(Expression operand, TypeName name)) {
-      SqlType type = SqlType.findByInternalName(name.name(), () -> List.of(oldType));
+      SqlType type = SqlType.findByName(name, () -> List.of(oldType));
       if (type != null && type.findEnumType() != null) {
         return new Expression.Cast(
-            operand, new TypeName(newType.name(), List.of(), name.array() || type.isArray()));
+            operand,
+            TypeName.createQualified(
+                    name.getSchemaName(), newType.name(), List.of(), name.array() || type.isArray())
+                .omitPublicSchema());
       }
     }
     return node;

@@ -8,6 +8,7 @@ import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
 import io.kindb.sql.ast.RoutineCommand.CreateFunction;
@@ -92,8 +93,13 @@ record FunctionCommands(
         returnType == null
             ? null
             : RoutineTypes.findRowTable(returnType, draft::getCatalog, draft.getScope());
-    if (returnTable != null && !returnTable.namespace().equals(namespace)) {
-      throw SqlException.createUnsupported(
+    String returnSchemaName =
+        returnTable == null || returnTable.namespace().equals(namespace)
+            ? null
+            : returnTable.namespace().schemaName();
+    if (returnSchemaName != null) {
+      draft.checkFeature(
+          ClusterFeature.TYPES_IN_SCHEMAS,
           "a function that returns the rows of a table in another schema");
     }
     int returnTypeOid =
@@ -123,7 +129,8 @@ record FunctionCommands(
         text.hasEffects()
             ? Routine.Access.EFFECTS
             : text.readsTables() ? Routine.Access.READS : Routine.Access.NONE,
-        text.calledNames().stream().filter(name -> !createResolver().isBuiltIn(name)).toList());
+        text.calledNames().stream().filter(name -> !createResolver().isBuiltIn(name)).toList(),
+        returnSchemaName);
   }
 
   private List<Routine.Parameter> bindParameters(List<RoutineCommand.Parameter> parameters) {
@@ -138,7 +145,10 @@ record FunctionCommands(
           || parameter.type().name().matches("record|void|trigger")) {
         throw SqlException.createUnsupported("a parameter of the type " + parameter.type().name());
       }
-      int typeOid = RoutineTypes.resolveType(parameter.type(), draft::getCatalog).type().getOid();
+      int typeOid =
+          RoutineTypes.resolveType(parameter.type(), draft::getCatalog, draft.getScope())
+              .type()
+              .getOid();
       String defaultText = parameter.defaultExpression();
       var next =
           new Routine.Parameter(
@@ -185,7 +195,9 @@ record FunctionCommands(
             ? impliedOid
             : name.name().equals("trigger")
                 ? Routine.TRIGGER_TYPE_OID
-                : RoutineTypes.resolveType(name, draft::getCatalog).type().getOid();
+                : RoutineTypes.resolveType(name, draft::getCatalog, draft.getScope())
+                    .type()
+                    .getOid();
     if (outputOids.isEmpty() ? name == null : declaredOid != impliedOid) {
       throw createDefinitionError(
           "function result type must be specified, and must match the OUT parameters");
@@ -218,6 +230,7 @@ record FunctionCommands(
     if (existing.returnTypeOid() != routine.returnTypeOid()
         || existing.returnsSet() != routine.returnsSet()
         || !existing.returnTableName().equals(routine.returnTableName())
+        || !existing.getReturnNamespace().equals(routine.getReturnNamespace())
         || (existing.listOutputs().size() > 1
             && !existing.listOutputs().equals(routine.listOutputs()))) {
       throw createDefinitionError("cannot change return type of existing function");

@@ -79,11 +79,12 @@ record GeneratedColumns(CatalogDraft draft, StoredExpressions expressions, int t
                 .formatted(input.name()));
       }
     }
+    Expression qualified = UserTypes.qualifyCasts(draft, expression);
     StoredExpressions.checkStorable(
-        draft, expression, Stream.concat(Stream.of(column), inputs.stream()).toList());
+        draft, qualified, Stream.concat(Stream.of(column), inputs.stream()).toList());
     String text =
         expressions.formatExpression(
-            expression, createProbe(table, column, expressions.getFunctions()));
+            qualified, createProbe(table, column, expressions.getFunctions()));
     Generation generation = createGeneration(table, text);
     BoundExpression value = bindValue(generation.toKeyExpressions(column, table.columns()));
     if (!ImmutableExpressions.isImmutable(value)) {

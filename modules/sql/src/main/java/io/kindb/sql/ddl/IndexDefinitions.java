@@ -87,7 +87,8 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
         .withNullsNotDistinct(old.nullsNotDistinct());
   }
 
-  private String formatText(Expression expression) {
+  private String formatText(Expression written) {
+    Expression expression = UserTypes.qualifyCasts(draft, written);
     checkStorable(expression);
 
     return expressions.formatRowExpression(table, expression);

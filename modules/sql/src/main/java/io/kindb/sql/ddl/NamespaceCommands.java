@@ -1,6 +1,7 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.Domain;
@@ -11,6 +12,7 @@ import io.kindb.catalog.Publication;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.UserType;
 import io.kindb.catalog.View;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.QualifiedName;
@@ -145,17 +147,8 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
   }
 
   private void dropSchema(NamespaceKey namespace, boolean cascade) {
-    List<QualifiedName> typeNames =
-        namespace.isPublic()
-            ? draft.getEnumTypes().stream().map(type -> QualifiedName.of(type.name())).toList()
-            : List.of();
-    List<QualifiedName> domainNames =
-        draft
-            .getCatalog()
-            .streamObjects(Domain.class)
-            .filter(_ -> namespace.isPublic())
-            .map(domain -> QualifiedName.of(domain.name()))
-            .toList();
+    List<QualifiedName> typeNames = listTypeNames(EnumType.class, namespace);
+    List<QualifiedName> domainNames = listTypeNames(Domain.class, namespace);
     if (!cascade
         && (!typeNames.isEmpty()
             || !domainNames.isEmpty()
@@ -195,6 +188,16 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
         .ifPresentOrElse(
             entry -> draft.removeObject(entry.id()),
             () -> draft.putObject(new NamespaceEntry(draft.allocateId(), namespace, !exists)));
+  }
+
+  private <T extends CatalogObject & UserType> List<QualifiedName> listTypeNames(
+      Class<T> kind, NamespaceKey namespace) {
+    return draft
+        .getCatalog()
+        .streamObjects(kind)
+        .filter(type -> type.getNamespace().equals(namespace))
+        .map(type -> CatalogRelation.qualifyName(namespace, type.name()))
+        .toList();
   }
 
   private Stream<CatalogRelation> streamRelations(NamespaceKey namespace) {

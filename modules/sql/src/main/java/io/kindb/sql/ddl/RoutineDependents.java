@@ -86,7 +86,8 @@ final class RoutineDependents {
             : RoutineTypes.findTable(
                 base,
                 draft.getScope(),
-                CatalogRelation.qualifyName(routine.namespace(), routine.returnTableName()));
+                CatalogRelation.qualifyName(
+                    routine.getReturnNamespace(), routine.returnTableName()));
     Table table = oldTable == null ? null : draft.findTable(oldTable.id());
     boolean hasTypes =
         Stream.concat(

@@ -7,6 +7,7 @@ import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.UserType;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.Identifiers;
@@ -14,7 +15,6 @@ import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,11 +28,14 @@ public final class RoutineTypes {
     return SqlType.fromOid(typeOid, () -> catalog.get().listEnumTypes());
   }
 
-  public static ModifiedType resolveType(TypeName name, Supplier<Catalog> catalog) {
-    if (UserTypes.findDomain(catalog, name) != null) {
+  public static ModifiedType resolveType(
+      TypeName name, Supplier<Catalog> catalog, NameScope scope) {
+    if (UserTypes.findDomain(catalog, scope, name) != null) {
       throw SqlException.createUnsupported("the domain " + name.name() + " in a function");
     }
-    ModifiedType type = ModifiedType.resolve(name, () -> catalog.get().listEnumTypes());
+    ModifiedType type =
+        ModifiedType.resolve(
+            UserTypes.qualifyName(catalog, scope, name), () -> catalog.get().listEnumTypes());
     if (type.type().getCategory() == TypeCategory.PSEUDO
         && type.type() != SqlType.VOID
         && type.type() != SqlType.RECORD) {
@@ -47,11 +50,20 @@ public final class RoutineTypes {
     if (name.qualifiedName() == null && ModifiedType.isTypeName(name.name())) {
       return null;
     }
-    Table table =
-        findTable(
-            catalog.get(),
-            scope,
-            Objects.requireNonNullElse(name.qualifiedName(), QualifiedName.of(name.name())));
+    // An enum or a domain hides the tables of later schemas.
+    Object type =
+        scope.<Object>findObject(
+            name.qualifiedName() == null ? null : name.getSchemaName(),
+            namespace -> {
+              UserType userType = catalog.get().findUserType(namespace, name.getLocalName());
+              return userType != null
+                  ? userType
+                  : findTable(
+                      catalog.get(),
+                      scope,
+                      CatalogRelation.qualifyName(namespace, name.getLocalName()));
+            });
+    Table table = type instanceof Table found ? found : null;
     if (table != null && name.array()) {
       throw SqlException.createUnsupported("an array of the row type " + name.name());
     }
@@ -72,7 +84,7 @@ public final class RoutineTypes {
     return resolveTable(
         catalog,
         scope,
-        CatalogRelation.qualifyName(routine.namespace(), routine.returnTableName()));
+        CatalogRelation.qualifyName(routine.getReturnNamespace(), routine.returnTableName()));
   }
 
   public static @Nullable Table findTable(Catalog catalog, NameScope scope, QualifiedName name) {

@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -118,7 +119,8 @@ public final class StoredExpressions {
    * on no session. A text that has only such constants stays as it was written.
    */
   String resolveConstants(String text, StringLiterals.Probe probe) {
-    Expression expression = SqlParser.parseExpression(text);
+    Expression written = SqlParser.parseExpression(text);
+    Expression expression = UserTypes.qualifyCasts(draft, written);
     refuseStoredCalls(draft, expression, "a trigger's WHEN or a parameter's default");
     streamNodes(expression).forEach(node -> ExpressionAdditions.checkNode(draft, node));
     probe.bindVariant(expression, ParameterTypes.createEmpty());
@@ -129,7 +131,7 @@ public final class StoredExpressions {
                 context.getTimeZone(),
                 probe),
             UnaryOperator.identity());
-    return resolved.equals(SqlFormatter.formatExpression(expression)) ? text : resolved;
+    return resolved.equals(SqlFormatter.formatExpression(written)) ? text : resolved;
   }
 
   /** Returns the text of {@code condition} with the casts that it has under {@code table}. */
@@ -137,7 +139,8 @@ public final class StoredExpressions {
     return ImplicitCasts.formatWithCasts(functions, createRowScope(table, condition), condition);
   }
 
-  String formatCheck(Table table, Expression condition) {
+  String formatCheck(Table table, Expression written) {
+    Expression condition = UserTypes.qualifyCasts(draft, written);
     checkStorable(draft, condition, listColumns(table, condition));
     if (bindCheck(functions, table, condition).isVolatile()) {
       throw SqlException.createUnsupported("a volatile function in a CHECK constraint");
@@ -166,7 +169,8 @@ public final class StoredExpressions {
                 : node);
   }
 
-  String formatDefault(Column column, Expression expression) {
+  String formatDefault(Column column, Expression written) {
+    Expression expression = UserTypes.qualifyCasts(draft, written);
     checkNodes(
         draft,
         expression,
@@ -205,15 +209,14 @@ public final class StoredExpressions {
       CatalogDraft draft, Expression expression, List<EnumType> enumTypes) {
     for (Expression node : streamNodes(expression).toList()) {
       ExpressionAdditions.checkNode(draft, node);
+      NameScope scope = draft.getScope().getStoredScope();
       if (node instanceof Expression.Cast cast
-          && UserTypes.findDomain(draft::getCatalog, cast.type()) != null) {
+          && UserTypes.findDomain(draft::getCatalog, scope, cast.type()) != null) {
         throw SqlException.createUnsupported("a stored cast to the domain " + cast.type().name());
       }
-      EnumType type =
-          node instanceof Expression.Cast cast
-              ? draft.findEnumType(QualifiedName.of(cast.type().name()))
-              : null;
-      if (type != null && enumTypes.stream().noneMatch(other -> other.id() == type.id())) {
+      if (node instanceof Expression.Cast cast
+          && UserTypes.findType(draft.getCatalog(), scope, cast.type()) instanceof EnumType type
+          && enumTypes.stream().noneMatch(other -> other.id() == type.id())) {
         throw SqlException.createUnsupported(
             "a stored cast to the enum %s without a column of that type".formatted(type.name()));
       }
@@ -346,7 +349,15 @@ public final class StoredExpressions {
 
   /** Parses the text once, because its parentheses can exceed a limit that the original did not. */
   static String formatText(Expression expression, UnaryOperator<Expression> substitution) {
-    String text = SqlFormatter.formatExpression(expression, substitution);
+    String text =
+        SqlFormatter.formatExpression(
+            expression,
+            node -> {
+              Expression result = substitution.apply(node);
+              return result instanceof Expression.Cast cast
+                  ? new Expression.Cast(cast.operand(), cast.type().omitPublicSchema())
+                  : result;
+            });
     SqlParser.parseExpression(text);
     return text;
   }

@@ -54,7 +54,7 @@ record TableFromQuery(CatalogDraft draft, StoredExpressions expressions, QueryAn
   private TypeName createTypeName(QueryAnalyzer.ResultAttribute result) {
     Table source = draft.findTable(result.relationId());
     Domain domain = source == null ? null : source.columns().get(result.columnId()).domain();
-    return domain != null ? TypeName.of(domain.name()) : result.type().toTypeName();
+    return domain != null ? TypeName.of(domain) : result.type().toTypeName();
   }
 
   private List<QueryAnalyzer.ResultAttribute> describeQuery(Query query) {

@@ -13,6 +13,8 @@ import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
 import io.kindb.sql.ast.DdlCommand.LikeClause;
 import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SequenceOptions;
 import io.kindb.sql.ast.TableConstraint;
@@ -46,12 +48,12 @@ record TableTemplate(CatalogDraft draft, LikeClause clause, Table source) {
     return new ColumnDefinition(
         column.name(),
         column.domain() != null
-            ? TypeName.of(column.domain().name())
+            ? TypeName.of(column.domain())
             : ModifiedType.of(column.type()).toTypeName(),
         column.notNull() ? true : null,
-        defaultText == null ? null : SqlParser.parseExpression(defaultText),
+        defaultText == null ? null : parseStoredText(defaultText),
         isIdentity && includes("identity") ? copyIdentity(column) : null,
-        generation == null ? null : SqlParser.parseExpression(generation.expression()));
+        generation == null ? null : parseStoredText(generation.expression()));
   }
 
   private ColumnDefinition.Identity copyIdentity(Column column) {
@@ -81,7 +83,9 @@ record TableTemplate(CatalogDraft draft, LikeClause clause, Table source) {
                         .replaceFirst(" NOT VALID$", "");
                 var alter =
                     (DdlCommand.AlterTable) parseCommand("ALTER TABLE t ADD " + prefix + text);
-                sink.accept(((AlterAction.AddConstraint) alter.actions().getFirst()).constraint());
+                sink.accept(
+                    qualifyCasts(
+                        ((AlterAction.AddConstraint) alter.actions().getFirst()).constraint()));
               }
             })
         .toList();
@@ -108,12 +112,29 @@ record TableTemplate(CatalogDraft draft, LikeClause clause, Table source) {
                     target,
                     index.unique(),
                     false,
-                    index.key(),
+                    qualifyCasts(index.key()),
                     index.ginClasses(),
                     index.includedNames(),
                     index.nullsNotDistinct(),
                     index.storageParameters()))
         .toList();
+  }
+
+  private static Expression parseStoredText(String text) {
+    return UserTypes.qualifyStoredCasts(SqlParser.parseExpression(text));
+  }
+
+  private static TableConstraint qualifyCasts(TableConstraint constraint) {
+    return constraint instanceof TableConstraint.Check check
+        ? new TableConstraint.Check(
+            check.name(), UserTypes.qualifyStoredCasts(check.condition()), check.notValid())
+        : constraint;
+  }
+
+  private static IndexKey qualifyCasts(IndexKey key) {
+    return new IndexKey(
+        key.parts().stream().map(UserTypes::qualifyStoredCasts).toList(),
+        key.predicate() == null ? null : UserTypes.qualifyStoredCasts(key.predicate()));
   }
 
   private boolean includes(String option) {

@@ -49,7 +49,7 @@ final class TypeChangeCommand {
           "cannot alter type of column \"%s\" twice".formatted(column.name()));
     }
     ColumnType newType = ColumnTypes.resolveType(draft, action.type());
-    Domain newDomain = UserTypes.findDomain(draft::getCatalog, action.type());
+    Domain newDomain = UserTypes.findDomain(draft::getCatalog, draft.getScope(), action.type());
     if (column.identity() != Column.Identity.NONE) {
       ColumnTypes.checkIdentityType(newType, newDomain);
       new SequenceCommands(draft).changeSequenceType(column.sequenceId(), newType.dataType());
@@ -77,9 +77,13 @@ final class TypeChangeCommand {
           tableId, builder -> builder.mapIndexTexts(column.id(), this::formatWithCasts));
     }
     var reference = new ColumnReference(null, column.name());
-    Expression using = Objects.requireNonNullElse(action.using(), reference);
+    Expression using =
+        UserTypes.qualifyCasts(draft, Objects.requireNonNullElse(action.using(), reference));
     Expression uncast =
-        using instanceof Cast cast && cast.type().namesSameType(action.type())
+        using instanceof Cast cast
+                && cast.type()
+                    .namesSameType(
+                        UserTypes.qualifyName(draft::getCatalog, draft.getScope(), action.type()))
             ? cast.operand()
             : null;
     boolean keepsValues =

@@ -151,7 +151,8 @@ record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
             .filter(
                 routine ->
                     changedNames.contains(
-                        List.of(routine.namespace().schemaName(), routine.returnTableName())))
+                        List.of(
+                            routine.getReturnNamespace().schemaName(), routine.returnTableName())))
             .toList();
     Set<String> baseDefinitions =
         base.streamObjects(View.class)

@@ -1,7 +1,8 @@
 package io.kindb.sql.pgoutput;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Column;
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.StreamProperties;
 import io.kindb.catalog.StreamProperties.TableName;
 import io.kindb.catalog.Table;
@@ -220,7 +221,7 @@ public final class PgOutputEncoder {
   private void writeType(SqlType type) {
     beginMessage('Y', 0);
     writer.writeInt(type.getOid());
-    writeString(NamespaceKey.PUBLIC_NAME);
+    writeString(requireNonNull(type.findEnumType()).getNamespace().schemaName());
     writeString(type.getInternalName());
     sendMessage();
   }

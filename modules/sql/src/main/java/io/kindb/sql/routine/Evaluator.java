@@ -272,7 +272,10 @@ final class Evaluator {
             RoutineTypes.findRowTable(typeName, context::getCatalog, context.getNameScope());
         yield table != null
             ? Variable.createRow(name, table, null)
-            : new Variable(name, RoutineTypes.resolveType(typeName, context::getCatalog), null);
+            : new Variable(
+                name,
+                RoutineTypes.resolveType(typeName, context::getCatalog, context.getNameScope()),
+                null);
       }
       case Procedure.VariableType.TableRow(QualifiedName table) ->
           Variable.createRow(

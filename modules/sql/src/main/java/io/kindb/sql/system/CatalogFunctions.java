@@ -100,12 +100,7 @@ public final class CatalogFunctions {
         Signature.of("pg_table_is_visible", BOOLEAN, OID), CatalogFunctions::isRelationVisible);
     registry.addStable(
         Signature.of("pg_type_is_visible", BOOLEAN, OID),
-        arguments ->
-            (findType(arguments) == null
-                    && TypeCatalogs.findOtherType(arguments.getContext(), arguments.getLong(0))
-                        .isEmpty())
-                ? null
-                : true);
+        arguments -> TypeCatalogs.isVisible(arguments.getContext(), arguments.getLong(0)));
     registry.addStable(
         Signature.of("pg_collation_is_visible", BOOLEAN, OID),
         arguments -> arguments.getLong(0) == Oids.DEFAULT_COLLATION ? true : null);
@@ -161,13 +156,15 @@ public final class CatalogFunctions {
     SqlType type = findType(arguments);
     return type == null || arguments.findValue(1) == null
         ? formatType(arguments.getContext(), arguments.getLong(0))
-        : new ModifiedType(type, arguments.getInt(1)).formatDeclaration();
+        : new ModifiedType(type, arguments.getInt(1))
+            .formatDeclaration(
+                arguments.getContext().getNameScope(), arguments.getContext()::getCatalog);
   }
 
   private static String formatType(EvaluationContext context, long oid) {
     SqlType type = SqlType.findByOid((int) oid, () -> context.getCatalog().listEnumTypes());
     return type != null
-        ? type.getSqlName()
+        ? type.formatName(context.getNameScope(), context::getCatalog)
         : TypeCatalogs.findOtherType(context, oid).map(ObjectReference::name).orElse("???");
   }
 

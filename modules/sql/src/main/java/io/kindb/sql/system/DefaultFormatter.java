@@ -12,7 +12,6 @@ import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
-import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.math.BigInteger;
@@ -48,20 +47,20 @@ final class DefaultFormatter {
 
   private static String formatExpression(
       String text, AttributeEntry attribute, EvaluationContext context) {
-    OutputStyle style = context.getOutputStyle();
+
     return switch (SqlParser.parseExpression(text)) {
       case Literal literal when literal.kind() == Literal.Kind.STRING ->
-          formatConstant(literal.text(), new ModifiedType(attribute.type(), -1), style);
+          formatConstant(literal.text(), new ModifiedType(attribute.type(), -1), context);
       case Literal literal
           when literal.kind() == Literal.Kind.INTEGER || literal.kind() == Literal.Kind.DECIMAL ->
-          formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1), style);
+          formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1), context);
       case Cast(Literal literal, var typeName) when literal.kind() == Literal.Kind.STRING -> {
         ModifiedType type =
             ModifiedType.resolve(typeName, () -> context.getCatalog().listEnumTypes());
         // The text of a reg type names an object, and has no other form.
         yield type.type().getScalarType().isObjectReference()
             ? text
-            : formatConstant(literal.text(), type, style);
+            : formatConstant(literal.text(), type, context);
       }
       default -> text;
     };
@@ -78,9 +77,9 @@ final class DefaultFormatter {
   }
 
   /** A constant has no cast only if the parser would give its bare text the same type. */
-  private static String formatConstant(String input, ModifiedType type, OutputStyle style) {
+  private static String formatConstant(String input, ModifiedType type, EvaluationContext context) {
     Object value = TypeCodec.of(type.type()).parseText(input, ZoneOffset.UTC);
-    String text = style.formatValue(type.type(), value);
+    String text = context.getOutputStyle().formatValue(type.type(), value);
     boolean needsCast =
         switch (type.type().getKind()) {
           case BOOLEAN -> false;
@@ -91,6 +90,8 @@ final class DefaultFormatter {
     if (!needsCast) {
       return value instanceof Boolean ? value.toString() : text;
     }
-    return SqlFormatter.quoteString(text) + "::" + type.formatDeclaration();
+    return SqlFormatter.quoteString(text)
+        + "::"
+        + type.formatDeclaration(context.getNameScope(), context::getCatalog);
   }
 }

@@ -2,10 +2,8 @@ package io.kindb.sql.system;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Domain;
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.sql.ddl.DefinitionFormatter;
 import io.kindb.sql.expression.EvaluationContext;
-import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.ObjectReference;
 import io.kindb.sql.type.SqlType;
 import java.util.Optional;
@@ -22,7 +20,7 @@ final class DomainCatalogs {
     return RelationDefinition.defineCatalog("pg_type", DomainCatalogs::streamDomains)
         .addColumn("oid", SqlType.OID, Domain::id)
         .addColumn("typname", SqlType.NAME, Domain::name)
-        .addConstants(SqlType.OID, Namespace.PUBLIC.oid(), "typnamespace")
+        .addComputedColumn("typnamespace", SqlType.OID, DomainCatalogs::getNamespaceOid)
         .addConstants(SqlType.INTERNAL_CHAR, "d", "typtype")
         .addConstants(SqlType.BOOLEAN, false, "typispreferred")
         .addConstants(SqlType.OID, 0, "typelem", "typarray")
@@ -38,7 +36,8 @@ final class DomainCatalogs {
     return RelationDefinition.defineCatalog("pg_constraint", DomainCatalogs::streamChecks)
         .addColumn("oid", SqlType.OID, row -> row.check.id())
         .addColumn("conname", SqlType.NAME, row -> row.check.name())
-        .addConstants(SqlType.OID, Namespace.PUBLIC.oid(), "connamespace")
+        .addComputedColumn(
+            "connamespace", SqlType.OID, (row, context) -> getNamespaceOid(row.domain, context))
         .addConstants(SqlType.INTERNAL_CHAR, "c", "contype")
         .addConstants(SqlType.BOOLEAN, false, "condeferrable", "condeferred", "connoinherit")
         .addColumn("convalidated", SqlType.BOOLEAN, row -> !row.check.notValid())
@@ -54,7 +53,7 @@ final class DomainCatalogs {
     return InformationSchema.addUserObjectName(
             InformationSchema.defineView("domains", DomainCatalogs::streamDomains),
             "domain",
-            _ -> NamespaceKey.DEFAULT,
+            Domain::getNamespace,
             Domain::name)
         .addColumn(
             "data_type", SqlType.VARCHAR, domain -> SqlType.of(domain.baseType()).getSqlName())
@@ -63,15 +62,18 @@ final class DomainCatalogs {
             "udt_name", SqlType.NAME, domain -> SqlType.of(domain.baseType()).getInternalName());
   }
 
-  static ObjectReference describeDomain(Domain domain) {
-    return new ObjectReference(domain.id(), Identifiers.quoteIdentifier(domain.name()));
+  private static long getNamespaceOid(Domain domain, EvaluationContext context) {
+    return Namespace.resolveNamespace(context.getCatalog(), domain.getNamespace()).oid();
   }
 
-  static Optional<ObjectReference> findByOid(EvaluationContext context, long oid) {
-    return streamDomains(context.getCatalog())
-        .filter(domain -> domain.id() == oid)
-        .findFirst()
-        .map(DomainCatalogs::describeDomain);
+  static ObjectReference describeDomain(Domain domain, EvaluationContext context) {
+    return new ObjectReference(
+        domain.id(),
+        SqlType.formatName(domain, !context.getNameScope().isVisible(domain, context::getCatalog)));
+  }
+
+  static Optional<Domain> findDomain(EvaluationContext context, long oid) {
+    return streamDomains(context.getCatalog()).filter(domain -> domain.id() == oid).findFirst();
   }
 
   static Optional<String> findCheckDefinition(EvaluationContext context, long oid, boolean pretty) {

@@ -140,7 +140,8 @@ final class FunctionCatalogs {
                 List.of(),
                 "",
                 Routine.Access.NONE,
-                List.of()));
+                List.of(),
+                /* returnSchemaName= */ null));
       }
     }
     return List.copyOf(routines);

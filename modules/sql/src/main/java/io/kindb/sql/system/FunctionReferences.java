@@ -67,7 +67,10 @@ final class FunctionReferences {
         reference.parameters().stream()
             .map(
                 input ->
-                    RoutineTypes.resolveType(input.type(), context::getCatalog).type().getOid())
+                    RoutineTypes.resolveType(
+                            input.type(), context::getCatalog, context.getNameScope())
+                        .type()
+                        .getOid())
             .toList();
     return listVisibleFunctions(reference.name(), context).stream()
         .filter(routine -> routine.listInputTypeOids().equals(typeOids))

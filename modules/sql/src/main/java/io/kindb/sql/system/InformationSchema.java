@@ -97,7 +97,10 @@ final class InformationSchema {
             "datetime_precision",
             INTEGER,
             column -> TypeAttributes.findTimePrecision(column.getModifiedType()))
-        .addColumn("udt_schema", NAME, column -> TypeCatalogs.getNamespace(column.type()).getName())
+        .addComputedColumn(
+            "udt_schema",
+            NAME,
+            (column, context) -> TypeCatalogs.getNamespace(column.type(), context).getName())
         .addColumn("udt_name", NAME, column -> column.type().getInternalName())
         .addColumn(
             "is_identity",
@@ -124,7 +127,10 @@ final class InformationSchema {
         .addColumn(
             "domain_schema",
             NAME,
-            column -> column.findDomain() == null ? null : NamespaceKey.PUBLIC_NAME)
+            column ->
+                column.findDomain() == null
+                    ? null
+                    : column.findDomain().getNamespace().schemaName())
         .addColumn(
             "domain_name",
             NAME,

@@ -60,15 +60,18 @@ final class ReferenceFunctions {
         "type",
         SqlState.UNDEFINED_OBJECT,
         (text, context) ->
-            Optional.ofNullable(UserTypes.findDomain(context::getCatalog, parseTypeName(text)))
-                .map(DomainCatalogs::describeDomain)
+            Optional.ofNullable(
+                    UserTypes.findDomain(
+                        context::getCatalog, context.getNameScope(), parseTypeName(text)))
+                .map(domain -> DomainCatalogs.describeDomain(domain, context))
                 .or(() -> PseudoType.findByName(text))
-                .orElseGet(() -> describeType(findType(text, context))),
+                .orElseGet(() -> describeType(findType(text, context), context)),
         (oid, context) ->
             Optional.ofNullable(
                     describeType(
                         SqlType.findByOid(
-                            oid.intValue(), () -> context.getCatalog().listEnumTypes())))
+                            oid.intValue(), () -> context.getCatalog().listEnumTypes()),
+                        context))
                 .or(() -> TypeCatalogs.findOtherType(context, oid))
                 .orElse(null));
     addListedType(
@@ -193,7 +196,9 @@ final class ReferenceFunctions {
   private static @Nullable SqlType findType(String text, EvaluationContext context) {
     TypeName name = parseTypeName(text);
     SqlType type =
-        SqlType.findByInternalName(name.name(), () -> context.getCatalog().listEnumTypes());
+        SqlType.findByName(
+            UserTypes.qualifyName(context::getCatalog, context.getNameScope(), name),
+            () -> context.getCatalog().listEnumTypes());
     return type != null && name.array() ? type.findArrayType() : type;
   }
 
@@ -204,7 +209,11 @@ final class ReferenceFunctions {
         : new ObjectReference(relation.oid(), relation.formatName(context));
   }
 
-  private static @Nullable ObjectReference describeType(@Nullable SqlType type) {
-    return type == null ? null : new ObjectReference(type.getOid(), type.getSqlName());
+  private static @Nullable ObjectReference describeType(
+      @Nullable SqlType type, EvaluationContext context) {
+    return type == null
+        ? null
+        : new ObjectReference(
+            type.getOid(), type.formatName(context.getNameScope(), context::getCatalog));
   }
 }

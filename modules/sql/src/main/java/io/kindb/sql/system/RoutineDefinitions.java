@@ -72,9 +72,9 @@ final class RoutineDefinitions {
     }
     String type =
         !routine.returnTableName().isEmpty()
-            ? (routine.namespace().isPublic()
+            ? (routine.getReturnNamespace().isPublic()
                 ? Identifiers.quoteIdentifier(routine.returnTableName())
-                : formatName(routine.namespace(), routine.returnTableName()))
+                : formatName(routine.getReturnNamespace(), routine.returnTableName()))
             : routine.returnTypeOid() == Routine.TRIGGER_TYPE_OID
                 ? "trigger"
                 : formatType(catalog, routine.returnTypeOid());

@@ -12,6 +12,7 @@ import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.UNKNOWN;
 
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.UserType;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.type.ObjectReference;
 import io.kindb.sql.type.SqlType;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the pg_catalog relations that describe types. */
 final class TypeCatalogs {
@@ -40,7 +42,11 @@ final class TypeCatalogs {
 
   /** Finds a row of pg_type that is no {@link SqlType}. */
   static Optional<ObjectReference> findOtherType(EvaluationContext context, long oid) {
-    return PseudoType.findByOid(oid).or(() -> DomainCatalogs.findByOid(context, oid));
+    return PseudoType.findByOid(oid)
+        .or(
+            () ->
+                DomainCatalogs.findDomain(context, oid)
+                    .map(domain -> DomainCatalogs.describeDomain(domain, context)));
   }
 
   private static int getArrayOid(SqlType type) {
@@ -49,15 +55,30 @@ final class TypeCatalogs {
     return arrayType == null ? 0 : arrayType.getOid();
   }
 
-  static Namespace getNamespace(SqlType type) {
-    return type.findEnumType() == null ? Namespace.PG_CATALOG : Namespace.PUBLIC;
+  static Namespace getNamespace(SqlType type, EvaluationContext context) {
+    EnumType definition = type.findEnumType();
+    return definition == null
+        ? Namespace.PG_CATALOG
+        : Namespace.resolveNamespace(context.getCatalog(), definition.getNamespace());
+  }
+
+  /** Returns null for an unknown {@code oid}. */
+  static @Nullable Boolean isVisible(EvaluationContext context, long oid) {
+    SqlType type = SqlType.findByOid((int) oid, () -> context.getCatalog().listEnumTypes());
+    UserType definition =
+        type != null ? type.findEnumType() : DomainCatalogs.findDomain(context, oid).orElse(null);
+    if (definition != null) {
+      return context.getNameScope().isVisible(definition, context::getCatalog);
+    }
+    return (type != null || PseudoType.findByOid(oid).isPresent()) ? true : null;
   }
 
   private static RelationDefinition<SqlType> defineTypes() {
     return defineCatalog("pg_type", catalog -> SqlType.streamTypes(catalog.listEnumTypes()))
         .addColumn("oid", OID, SqlType::getOid)
         .addColumn("typname", NAME, SqlType::getInternalName)
-        .addColumn("typnamespace", OID, type -> getNamespace(type).getOid())
+        .addComputedColumn(
+            "typnamespace", OID, (type, context) -> getNamespace(type, context).getOid())
         .addConstants(OID, Oids.ROLE, "typowner")
         .addColumn("typlen", SMALLINT, SqlType::getLength)
         .addColumn("typtype", INTERNAL_CHAR, TypeCatalogs::getKindCode)
