@@ -73,8 +73,9 @@ class ClientEncodingTest {
             \\.
             SELECT name AS ü, ascii(name) FROM größen ORDER BY 2;
             COPY (SELECT min(name) FROM größen) TO STDOUT;
-            SELECT chr(8364);
+            DELETE FROM größen RETURNING chr(8364);
             \\qecho :LAST_ERROR_SQLSTATE
+            SELECT count(*) FROM größen;
             """,
             ISO_8859_1);
 
@@ -82,7 +83,7 @@ class ClientEncodingTest {
         cluster.getAddress(0), "psql", "-XAq", "-f", script.toString(), "-o", output.toString());
 
     assertThat(Files.readString(output, ISO_8859_1))
-        .isEqualTo("ü|ascii\nä|228\né|233\n(2 rows)\nä\n22P05\n");
+        .isEqualTo("ü|ascii\nä|228\né|233\n(2 rows)\nä\n22P05\ncount\n2\n(1 row)\n");
   }
 
   @Test

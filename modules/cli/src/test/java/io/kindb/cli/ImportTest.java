@@ -287,7 +287,7 @@ class ImportTest {
         """
         CREATE DOMAIN quantity AS int DEFAULT 1 CHECK (VALUE > 0);
         CREATE TABLE hosts (id int PRIMARY KEY, address cidr, n quantity, tags text[], twice int GENERATED ALWAYS AS (2 * n) STORED,
-          bits text GENERATED ALWAYS AS (id::bit(4)::text) STORED);
+          bits text GENERATED ALWAYS AS (id::bit(4)::varbit::text) STORED);
         CREATE INDEX hosts_tags ON hosts USING brin (id);
         CREATE INDEX ON hosts USING gin (tags);
         CREATE TABLE keyless (host_id int REFERENCES hosts);

@@ -205,6 +205,8 @@ final class QueryProcessor {
     FormatCodes.checkCount(bind.parameterFormats(), types.size());
     if (statement.columns() != null) {
       FormatCodes.checkCount(bind.resultFormats(), statement.columns().size());
+      BinaryText.checkColumns(
+          statement.columns(), bind.resultFormats(), session.getOutputStyle().encoding());
     }
     @Nullable Object[] values = new Object[types.size()];
     for (int index = 0; index < values.length; index++) {

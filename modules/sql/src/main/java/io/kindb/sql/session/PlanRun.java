@@ -28,6 +28,7 @@ import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.text.ClientEncoding;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.RowAccess;
@@ -404,13 +405,15 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
    * committed.
    */
   private void checkRowValues(List<OutputColumn> columns, List<@Nullable Object[]> batch) {
+    OutputStyle style = state.getOutputStyle();
     for (int index = 0; index < columns.size(); index++) {
       SqlType type = columns.get(index).type();
-      if (type.getScalarType().isRow()
+      if (!style.encoding().isUtf8()
+          || type.getScalarType().isRow()
           || (type.isArray() && type.getElementType() == SqlType.NUMERIC)) {
         for (@Nullable Object[] row : batch) {
           if (row[index] != null) {
-            state.getOutputStyle().formatValue(type, row[index]);
+            style.encoding().encode(style.formatValue(type, row[index]));
           }
         }
       }
