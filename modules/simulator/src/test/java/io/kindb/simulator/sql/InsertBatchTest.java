@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,26 @@ class InsertBatchTest extends TwoClientTestBase {
         CREATE OR REPLACE FUNCTION audit_task() RETURNS trigger LANGUAGE plpgsql AS
           'BEGIN INSERT INTO audit (task_id) VALUES (OLD.id); INSERT INTO outbox VALUES (OLD.id); RETURN NULL; END'""");
 
+    assertCascadeSharesRequests();
+  }
+
+  @Test
+  @ExpectedFailure("only plain inserts are batched")
+  void upsertsOfATriggerShareTheirRequests() {
+    client.query(
+        """
+        CREATE OR REPLACE FUNCTION audit_task() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO audit (task_id) VALUES (OLD.id) ON CONFLICT DO NOTHING; RETURN NULL; END'""");
+    assertCascadeSharesRequests();
+  }
+
+  @Test
+  void upsertsFromATransitionTableShareTheirRequests() {
+    client.query(
+        """
+        CREATE OR REPLACE FUNCTION audit_task() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO audit (task_id) SELECT id FROM deleted ON CONFLICT DO NOTHING; RETURN NULL; END';
+        CREATE OR REPLACE TRIGGER audit AFTER DELETE ON tasks REFERENCING OLD TABLE deleted EXECUTE FUNCTION audit_task()""");
     assertCascadeSharesRequests();
   }
 

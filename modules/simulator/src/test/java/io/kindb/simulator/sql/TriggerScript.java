@@ -231,7 +231,7 @@ final class TriggerScript {
   }
 
   private static String describeTable(String table) {
-    return "(SELECT string_agg(x::text, '' ORDER BY id) FROM %s x)".formatted(table);
+    return "(SELECT string_agg(x::text, '' ORDER BY id, x::text) FROM %s x)".formatted(table);
   }
 
   /** Returns a statement that gives the tables new random rows, without firing a trigger. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.cluster.TwoClientTestBase;
@@ -270,6 +271,21 @@ class TriggerTest extends TwoClientTestBase {
 
     assertThat(client.awaitResult("DELETE FROM users WHERE id = 1").getSqlState())
         .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  @Test
+  void statementTriggersNeedClusterVersion7() {
+    SimulatedConnection old = SimulatedCluster.startInVersion(1, 1, 1, 6).connect(0);
+    old.query(
+        """
+        CREATE TABLE items (id int PRIMARY KEY);
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'""");
+    String sql = "CREATE TRIGGER pass AFTER INSERT ON items %s EXECUTE FUNCTION pass()";
+    for (String clause : List.of("FOR EACH STATEMENT", "REFERENCING NEW TABLE n FOR EACH ROW")) {
+      assertThat(old.awaitResult(sql.formatted(clause)).getSqlState())
+          .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    }
+    old.query(sql.formatted("FOR EACH ROW"));
   }
 
   @Test
