@@ -19,6 +19,9 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
   /** The replicas' own state, the parser, and the writes that other gateways have prepared here. */
   private static final long RESERVED_HEAP_BYTES = 128L << 20;
 
+  /** For the nodes of a {@link ScratchCluster}, which share the fixed overhead. */
+  private static final long MIN_STORAGE_BYTES = 11L << 20;
+
   private static final int MAX_DEFAULT_LOOP_COUNT = 16;
 
   public static long getMachineMemoryBytes() {
@@ -69,6 +72,7 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
 
   /** The remaining third is left to the page cache. */
   private long getNativeStorageBytes() {
-    return (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3;
+    return Math.max(
+        MIN_STORAGE_BYTES, (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3);
   }
 }
