@@ -5,8 +5,10 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.OutcomeBatch;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
@@ -40,6 +42,19 @@ final class ScriptedCluster implements ClusterView {
           .getEventLoop(0)
           .getMessenger()
           .serve(PartitionRequest.SERVICE, (_, envelope) -> answer(nodeId, envelope));
+      Messenger messenger = process.getEventLoop(0).getMessenger();
+      messenger.subscribe(
+          OutcomeBatch.TOPIC,
+          (sourceNodeId, shard, batch) ->
+              Promise.all(
+                      batch.envelopes().stream().map(envelope -> answer(nodeId, envelope)).toList())
+                  .onValue(
+                      _ ->
+                          messenger.send(
+                              OutcomeBatch.Receipt.TOPIC,
+                              sourceNodeId,
+                              shard,
+                              new OutcomeBatch.Receipt(new long[] {batch.number()}))));
     }
     gateway = Gateway.create(gatewayProcess.getEventLoop(0), gatewayProcess, this);
   }

@@ -35,6 +35,7 @@ import io.kindb.partition.protocol.ForwardedRead;
 import io.kindb.partition.protocol.LeaderQuery;
 import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.OutcomeBatch;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -185,6 +186,8 @@ public final class PartitionHost implements StateMachine.Factory {
     loop.getMessenger().serve(LoopScan.SERVICE, (_, scan) -> handleLoopScan(scan));
     loop.getMessenger()
         .serve(MergedScan.SERVICE, (_, scan) -> Promise.of(scan.createAnswer(loopCount)));
+    loop.getMessenger()
+        .subscribe(OutcomeBatch.TOPIC, new OutcomeReceiver(loop, runtime.getNetwork()));
     loop.getMessenger().serve(LeaderQuery.SERVICE, (_, _) -> Promise.of(listLeaderNodeIds()));
     var commitPermits = new CommitPermitTable(runtime.getMemoryBudget());
     loop.getMessenger()

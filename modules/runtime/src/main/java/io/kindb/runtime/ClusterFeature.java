@@ -39,6 +39,9 @@ public enum ClusterFeature {
   /** A commit logs each statement's changes of its published rows, besides its net effect. */
   ROW_EVENTS(6),
 
+  /** Outcomes that no client waits for travel in batches without a response. */
+  OUTCOME_BATCHES(7),
+
   /** The image lists gateways, which have no replicas. */
   GATEWAYS(7),
 

@@ -3,6 +3,7 @@ package io.kindb.transaction;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HolderQuery;
+import io.kindb.partition.protocol.OutcomeBatch;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -11,6 +12,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Topic;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -73,8 +75,10 @@ final class RequestGate {
     Messenger calling =
         overrideMethod(
             Messenger.class, loop.getMessenger(), "call", arguments -> call(loop, arguments));
+    Messenger sending =
+        overrideMethod(Messenger.class, calling, "send", arguments -> send(loop, arguments));
     Messenger messenger =
-        overrideMethod(Messenger.class, calling, "serve", arguments -> serve(loop, arguments));
+        overrideMethod(Messenger.class, sending, "serve", arguments -> serve(loop, arguments));
     return overrideMethod(EventLoop.class, loop, "getMessenger", _ -> messenger);
   }
 
@@ -88,6 +92,28 @@ final class RequestGate {
                 disownsLocks && request instanceof HolderQuery query
                     ? Promise.of(new HolderQuery.Answer(query.ids(), 0))
                     : handler.handleRequest(nodeId, request));
+    return null;
+  }
+
+  /** One held outcome holds its whole batch. */
+  @SuppressWarnings("unchecked")
+  private Object send(EventLoop loop, Object[] arguments) {
+    List<PartitionRequest.Envelope> envelopes =
+        arguments[3] instanceof OutcomeBatch batch ? batch.envelopes() : List.of();
+    Runnable send =
+        () ->
+            loop.getMessenger()
+                .send(
+                    (Topic<Object>) arguments[0],
+                    (int) arguments[1],
+                    (int) arguments[2],
+                    arguments[3]);
+    sentRequests.addAll(envelopes);
+    if (envelopes.stream().anyMatch(isHeld)) {
+      heldCalls.add(send);
+    } else {
+      send.run();
+    }
     return null;
   }
 

@@ -29,6 +29,10 @@ final class CallSender {
     return relays;
   }
 
+  boolean hasDetour(int nodeId) {
+    return routes.getRelayNodeId(nodeId) != NO_NODE;
+  }
+
   void recordDirectResponse(int nodeId) {
     routes.recordResponse(nodeId);
   }

@@ -86,4 +86,9 @@ record ObservedMessenger(
   public void addDisconnectListener(IntConsumer listener) {
     delegate.addDisconnectListener(listener);
   }
+
+  @Override
+  public boolean hasDetour(int nodeId) {
+    return delegate.hasDetour(nodeId);
+  }
 }

@@ -75,7 +75,7 @@ final class MixTraffic {
     this.cluster = cluster;
     this.tables = tables;
     simulation = cluster.getSimulation();
-    for (int index = 0; index < cluster.getNodeCount(); index++) {
+    for (int index = 0; index < cluster.getSqlNodeCount(); index++) {
       idleConnectionsByNode.add(new ArrayDeque<>());
     }
   }
