@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class KeyBounds {
   private static final int MAX_BOUND_LENGTH = 64;
   private static final int ARRAY_OVERHEAD_BYTES = 16;
-  private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final int relationId;
   private final boolean descending;
@@ -35,7 +35,13 @@ final class KeyBounds {
   /** Null for a partition without a key. */
   private final byte[] @Nullable [] bounds;
 
+  /** The first columns of each bound, in scan order. Most comparisons need only these. */
+  private final long[] prefixes;
+
   private final long[] validTimestamps;
+  private final BitSet nonEmptyIndexes = new BitSet();
+  private final BitSet unknownIndexes = new BitSet();
+  private long maxValidTimestamp;
   private long boundBytes;
 
   KeyBounds(int relationId, boolean descending, int partitionCount) {
@@ -44,11 +50,12 @@ final class KeyBounds {
     order = descending ? Keys.LOGICAL_ORDER.reversed() : Keys.LOGICAL_ORDER;
     bounds = new byte[partitionCount][];
     validTimestamps = new long[partitionCount];
-    Arrays.fill(validTimestamps, UNKNOWN);
+    prefixes = new long[partitionCount];
+    unknownIndexes.set(0, partitionCount);
   }
 
   long estimateSizeBytes() {
-    return 2L * Long.BYTES * bounds.length + boundBytes;
+    return 3L * Long.BYTES * bounds.length + boundBytes;
   }
 
   /** Must be called when a write of {@code key} gets its timestamp. */
@@ -61,10 +68,8 @@ final class KeyBounds {
 
   /** Reads the unknown bounds. Those that {@code storage} misses stay unknown. */
   void loadBounds(List<ReadHandler> leaders, NonBlockingReader storage) {
-    for (int index = 0; index < bounds.length; index++) {
-      if (validTimestamps[index] == UNKNOWN) {
-        loadBound(index, leaders.get(index).getLeadership(), storage);
-      }
+    for (int index : unknownIndexes.stream().toArray()) {
+      loadBound(index, leaders.get(index).getLeadership(), storage);
     }
   }
 
@@ -95,29 +100,57 @@ final class KeyBounds {
       }
       // An earlier state may have a key that has been removed since.
       validTimestamps[index] = leadership.history.computeVoteBound(null);
+      maxValidTimestamp = Math.max(maxValidTimestamp, validTimestamps[index]);
+      unknownIndexes.clear(index);
     }
   }
 
   /**
    * Returns the partitions that may have a key of {@code scan} at {@code timestamp}, ordered by
-   * {@link #findBound}.
+   * {@link #findBound}. All bounds must be loaded.
    */
   IntPriorityQueue listCandidates(PartitionRequest.Scan scan, long timestamp) {
     byte[] lastKey = descending ? scan.startKey() : scan.endKey();
+    long lastPrefix = computePrefix(lastKey);
     var indexes = new IntArrayList();
-    for (int index = 0; index < bounds.length; index++) {
-      byte[] bound = bounds[index];
-      if (timestamp < validTimestamps[index]
-          || (bound != null && order.compare(bound, lastKey) <= 0)) {
+    for (int index = 0; timestamp < maxValidTimestamp && index < bounds.length; index++) {
+      if (timestamp < validTimestamps[index]) {
         indexes.add(index);
       }
     }
-    Comparator<byte @Nullable []> boundOrder = Comparator.nullsFirst(order);
+    for (int index = nonEmptyIndexes.nextSetBit(0);
+        index >= 0;
+        index = nonEmptyIndexes.nextSetBit(index + 1)) {
+      if (timestamp >= validTimestamps[index] && prefixes[index] <= lastPrefix) {
+        indexes.add(index);
+      }
+    }
     return new IntHeapPriorityQueue(
         indexes.elements(),
         indexes.size(),
-        (first, second) ->
-            boundOrder.compare(findBound(first, timestamp), findBound(second, timestamp)));
+        (first, second) -> compareBounds(first, second, timestamp));
+  }
+
+  private int compareBounds(int first, int second, long timestamp) {
+    boolean isFirstValid = timestamp >= validTimestamps[first];
+    boolean isSecondValid = timestamp >= validTimestamps[second];
+    if (!isFirstValid || !isSecondValid) {
+      return Boolean.compare(isFirstValid, isSecondValid);
+    }
+    return prefixes[first] != prefixes[second]
+        ? Long.compare(prefixes[first], prefixes[second])
+        : order.compare(bounds[first], bounds[second]);
+  }
+
+  /** A key that precedes another in the scan has no higher prefix. It may be the relation's end. */
+  private long computePrefix(byte[] key) {
+    long bits = -1;
+    if (key.length >= Keys.HEADER_LENGTH && Keys.getRelationId(key) == relationId) {
+      bits =
+          Bytes.getLong(
+              Arrays.copyOfRange(key, Keys.HEADER_LENGTH, Keys.HEADER_LENGTH + Long.BYTES), 0);
+    }
+    return (descending ? ~bits : bits) ^ Long.MIN_VALUE;
   }
 
   /** Returns the bound of a candidate, or null if it has none at {@code timestamp}. */
@@ -131,8 +164,9 @@ final class KeyBounds {
     byte[] firstKey = descending ? scan.endKey() : scan.startKey();
     if (bound != null
         && order.compare(firstKey, bound) <= 0
+        && order.compare(bound, descending ? scan.startKey() : scan.endKey()) < 0
         && (page.keys().isEmpty() || !Arrays.equals(bound, createBound(page.keys().getFirst())))) {
-      validTimestamps[index] = UNKNOWN;
+      unknownIndexes.set(index);
     }
   }
 
@@ -147,6 +181,8 @@ final class KeyBounds {
   private void setBound(int index, byte @Nullable [] bound) {
     boundBytes += computeSizeBytes(bound) - computeSizeBytes(bounds[index]);
     bounds[index] = bound;
+    nonEmptyIndexes.set(index, bound != null);
+    prefixes[index] = bound == null ? 0 : computePrefix(bound);
   }
 
   private static int computeSizeBytes(byte @Nullable [] bound) {
