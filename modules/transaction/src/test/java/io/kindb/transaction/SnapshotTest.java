@@ -180,6 +180,7 @@ class SnapshotTest extends IntegrityTestBase {
 
   @Test
   void orderedScanWithSmallLimitSendsNoRequestToASinglePartition() {
+    cluster.activateLatestVersion();
     cluster.waitUntilIdle();
     client.gate.takeRequestNames();
     StatementBody<List<Row>> firstRows =

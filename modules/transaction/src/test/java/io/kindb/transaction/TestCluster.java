@@ -23,6 +23,7 @@ import io.kindb.partition.protocol.PartitionResponse.ChildCount;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.node.ReplicationNode;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -37,10 +38,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Three simulated nodes with replicated partitions and the cascade driver. There is no metadata
@@ -162,6 +166,13 @@ final class TestCluster {
     return version;
   }
 
+  /** The processes start with the oldest cluster version. */
+  void activateLatestVersion() {
+    Stream.concat(nodes.stream(), clientNodesById.values().stream())
+        .map(node -> node.getProcess().getClusterVersion())
+        .forEach(version -> version.observeCommittedVersion(ClusterVersion.LATEST));
+  }
+
   /** Runs until no transaction is prepared and no cascade is running. */
   void waitUntilIdle() {
     simulation.runFor(100);
@@ -202,6 +213,11 @@ final class TestCluster {
     @Override
     public int[] getReplicaNodeIds(int partitionId) {
       return listReplicas(partitionId);
+    }
+
+    @Override
+    public Set<Integer> getMemberIds() {
+      return new TreeSet<>(NODE_IDS);
     }
 
     @Override
