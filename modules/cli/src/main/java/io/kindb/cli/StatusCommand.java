@@ -4,8 +4,11 @@ import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.cli.client.AdminClient;
 import io.kindb.cli.client.CommandException;
+import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.NodeStatus;
+import io.kindb.runtime.ClusterFeature;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -75,6 +78,10 @@ final class StatusCommand extends HostCommand {
         throw new CommandException(
             "the node at %s reaches no metadata leader, so its settings and node list may be stale",
             host);
+      }
+      if (ClusterFeature.RELATION_EXCESSES.isActiveIn(status.clusterVersion())) {
+        var excesses = (AdminResponse.Excesses) client.send(new AdminRequest.ListExcesses());
+        excesses.descriptions().forEach(description -> printLine("%s", description));
       }
       BackupResponse.Status backup =
           BackupCommand.sendCommand(client, new BackupRequest.GetStatus());

@@ -54,6 +54,11 @@ public sealed interface AdminRequest {
   @Tag(3)
   record GetStatus() implements AdminRequest {}
 
+  /** Asks which tables and indexes make one partition much larger than the others. */
+  @Tag(20)
+  @Since(7)
+  record ListExcesses() implements AdminRequest {}
+
   /** Changes the {@link ClusterSettings} that are not null. Yields {@code Done}. */
   @Tag(4)
   record Configure(

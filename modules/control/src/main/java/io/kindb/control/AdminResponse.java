@@ -17,6 +17,10 @@ public sealed interface AdminResponse {
   @Tag(3)
   record Retry(String message) implements AdminResponse {}
 
+  @Tag(20)
+  @Since(7)
+  record Excesses(List<String> descriptions) implements AdminResponse {}
+
   @Tag(4)
   record Initialized(int nodeCount) implements AdminResponse {}
 

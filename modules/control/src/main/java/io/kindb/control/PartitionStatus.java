@@ -17,4 +17,8 @@ public record PartitionStatus(
     List<Integer> replicaNodeIds,
     String state,
     long catalogVersion,
-    @Nullable PartitionLoad load) {}
+    @Nullable PartitionLoad load) {
+  public List<PartitionLoad.Excess> listExcesses() {
+    return load == null ? List.of() : load.excesses();
+  }
+}

@@ -33,6 +33,9 @@ public enum ClusterFeature {
   /** A barrier covers key ranges. Until then, a contended statement takes a global snapshot. */
   RANGE_BARRIERS(7),
 
+  /** A leader reports the tables and indexes that make its partition larger than the others. */
+  RELATION_EXCESSES(7),
+
   /** A store that cannot prove that it is current does not vote until it has rejoined. */
   RESTART_RULE(5),
 

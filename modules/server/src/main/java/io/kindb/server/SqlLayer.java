@@ -114,7 +114,7 @@ final class SqlLayer {
             new ClusterAuditor(gateway)::audit,
             sequence -> SequenceGenerator.readCounter(gateway, sequence),
             collector,
-            new SizeEstimator(gateway)::estimateSizes,
+            new SizeEstimator(gateway, control.getInspector(loop))::estimateSizes,
             slots::listSlots,
             new ClusterDeleteHistory(gateway, database, deleteArchive, resources::createErrors),
             SqlEngine.listSettingNames());

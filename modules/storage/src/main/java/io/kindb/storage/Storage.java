@@ -56,7 +56,12 @@ public interface Storage extends AutoCloseable {
   StorageSize measureSize();
 
   /** Blocks to estimate the disk space of one group. */
-  long estimateGroupBytes(int groupId);
+  default long estimateGroupBytes(int groupId) {
+    return estimateRangeBytes(createGroupPrefix(groupId), createGroupPrefix(groupId + 1));
+  }
+
+  /** Blocks to estimate the disk space of {@code [startKey, endKey)}. */
+  long estimateRangeBytes(byte[] startKey, byte[] endKey);
 
   /** Postpones each compaction that could need more than {@code freeBytes}. */
   default void limitCompactionSpace(long freeBytes) {}

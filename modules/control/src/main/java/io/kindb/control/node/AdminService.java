@@ -1,5 +1,6 @@
 package io.kindb.control.node;
 
+import io.kindb.catalog.Schema;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterInspector;
@@ -41,6 +42,7 @@ record AdminService(
       case AdminRequest.Recover(List<Integer> lostNodeIds, boolean isForwarded) ->
           isForwarded ? recoveryHandler.apply(lostNodeIds) : broadcastRecovery(lostNodeIds);
       case AdminRequest.GetStatus _ -> forwardRequest(new MetadataRequest.CountPendingMoves());
+      case AdminRequest.ListExcesses _ -> listExcesses();
       case AdminRequest.Configure configure ->
           configure
               .applyTo(ClusterSettings.DEFAULT)
@@ -48,6 +50,18 @@ record AdminService(
               .map(problem -> Promise.<AdminResponse>of(new AdminResponse.Refused(problem)))
               .orElseGet(() -> forwardRequest(new MetadataRequest.Configure(configure)));
     };
+  }
+
+  private Promise<AdminResponse> listExcesses() {
+    Schema schema = store.getSchemas().findLatestSchema();
+    return schema == null
+        ? Promise.of(NOT_JOINED)
+        : inspector
+            .listPartitions()
+            .map(
+                partitions ->
+                    new AdminResponse.Excesses(
+                        RelationExcesses.describeExcesses(partitions, schema.getCatalog())));
   }
 
   /** A node that misses the request keeps reporting its blocked recoveries. */

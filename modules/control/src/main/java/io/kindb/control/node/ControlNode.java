@@ -378,7 +378,9 @@ public final class ControlNode {
     }
     ReplicationNode opened = requireNonNull(replication);
     return NodeReport.collectReport(runtime, opened, store.getSchemas(), isImageFresh(), request)
-        .then(report -> report.collectLoads(runtime, opened, operationRateGetter));
+        .then(
+            report ->
+                report.collectLoads(runtime, opened, store.getSchemas(), operationRateGetter));
   }
 
   private Promise<AdminResponse> declareLost(List<Integer> nodeIds) {

@@ -1,5 +1,6 @@
 package io.kindb.control.node;
 
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionLoad;
@@ -8,6 +9,7 @@ import io.kindb.replication.GroupStatus;
 import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.node.ReplicationNode;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
@@ -17,7 +19,9 @@ import io.kindb.runtime.Since;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,11 +116,20 @@ record NodeReport(
 
   /** Yields this report with its loads. {@code rateGetter} is called on the partition's loop. */
   Promise<NodeReport> collectLoads(
-      NodeRuntime runtime, ReplicationNode replication, IntFunction<@Nullable Long> rateGetter) {
+      NodeRuntime runtime,
+      ReplicationNode replication,
+      SchemaRegistry schemas,
+      IntFunction<@Nullable Long> rateGetter) {
     if (ledPartitions.isEmpty()) {
       return Promise.of(this);
     }
     int loopCount = runtime.getEventLoops().size();
+    Schema schema =
+        runtime.getClusterVersion().isActive(ClusterFeature.RELATION_EXCESSES)
+            ? schemas.findLatestSchema()
+            : null;
+    Supplier<Set<Integer>> relationIds =
+        () -> schema == null ? Set.of() : schema.getCatalog().collectRelationIds();
     return LoopCalls.callAll(
             runtime,
             index ->
@@ -126,7 +139,14 @@ record NodeReport(
                         .filter(id -> id % loopCount == index)
                         .map(id -> new PartitionLoad(id, rateGetter.apply(id), 0))
                         .toList()))
-        .then(lists -> runtime.getEventLoop(0).executeBlocking(() -> addSizes(lists, replication)))
+        .then(
+            lists ->
+                runtime
+                    .getEventLoop(0)
+                    .executeBlocking(
+                        () ->
+                            RelationExcesses.addExcesses(
+                                addSizes(lists, replication), relationIds, replication)))
         .map(
             newLoads ->
                 new NodeReport(

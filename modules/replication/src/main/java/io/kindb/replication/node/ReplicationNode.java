@@ -226,6 +226,11 @@ public final class ReplicationNode implements AutoCloseable {
     return services.storage().estimateGroupBytes(groupId);
   }
 
+  /** Blocks to estimate the disk space of {@code [startKey, endKey)}. */
+  public long estimateRangeBytes(byte[] startKey, byte[] endKey) {
+    return services.storage().estimateRangeBytes(startKey, endKey);
+  }
+
   public ReplicaHost getHost(EventLoop loop) {
     return hosts.get(loop.getIndex());
   }

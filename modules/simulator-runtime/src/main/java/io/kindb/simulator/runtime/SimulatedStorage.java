@@ -85,11 +85,8 @@ public final class SimulatedStorage implements Storage {
   }
 
   @Override
-  public long estimateGroupBytes(int groupId) {
-    return content.getSizeBytes()
-        - content
-            .deleteRange(Storage.createGroupPrefix(groupId), Storage.createGroupPrefix(groupId + 1))
-            .getSizeBytes();
+  public long estimateRangeBytes(byte[] startKey, byte[] endKey) {
+    return content.getSizeBytes() - content.deleteRange(startKey, endKey).getSizeBytes();
   }
 
   @Override

@@ -197,8 +197,8 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public long estimateGroupBytes(int groupId) {
-    return SpaceManager.estimateGroupBytes(database, groupId);
+  public long estimateRangeBytes(byte[] startKey, byte[] endKey) {
+    return SpaceManager.estimateRangeBytes(database, startKey, endKey);
   }
 
   @Override

@@ -73,8 +73,13 @@ final class SpaceManager implements AutoCloseable {
   }
 
   static long estimateGroupBytes(RocksDB database, int groupId) {
-    try (var start = new Slice(Storage.createGroupPrefix(groupId));
-        var end = new Slice(Storage.createGroupPrefix(groupId + 1))) {
+    return estimateRangeBytes(
+        database, Storage.createGroupPrefix(groupId), Storage.createGroupPrefix(groupId + 1));
+  }
+
+  static long estimateRangeBytes(RocksDB database, byte[] startKey, byte[] endKey) {
+    try (var start = new Slice(startKey);
+        var end = new Slice(endKey)) {
       return database
           .getApproximateSizes(
               List.of(new Range(start, end)),
