@@ -161,17 +161,13 @@ final class CallRoutes {
             });
   }
 
-  private void setRelay(Route route, int relayNodeId) {
+  private static void setRelay(Route route, int relayNodeId) {
     if (relayNodeId != NO_NODE) {
       LOGGER.info("calls to nodeId={} go through nodeId={}", route.nodeId, relayNodeId);
     } else if (route.relayNodeId != NO_NODE) {
       LOGGER.info("calls to nodeId={} are direct again", route.nodeId);
     }
-    boolean wasDirect = route.relayNodeId == NO_NODE;
     route.relayNodeId = relayNodeId;
-    if (wasDirect && relayNodeId != NO_NODE) {
-      sender.failDirectCalls(route.nodeId);
-    }
   }
 
   private Promise<Boolean> sendPing(Route route, int relayNodeId) {

@@ -37,11 +37,6 @@ final class CallSender {
     routes.recordResponse(nodeId);
   }
 
-  /** Lets the callers repeat on the detour what the direct link will not answer. */
-  void failDirectCalls(int nodeId) {
-    pendingCalls.failDirectCalls(nodeId);
-  }
-
   <Q, R> Promise<R> call(
       Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis) {
     int relayNodeId = routes.getRelayNodeId(nodeId);

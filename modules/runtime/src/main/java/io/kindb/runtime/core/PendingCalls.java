@@ -94,11 +94,6 @@ final class PendingCalls {
     removeCalls(call -> call.connection() == connection).forEach(call -> call.fail(reason));
   }
 
-  void failDirectCalls(int nodeId) {
-    removeCalls(call -> call.connection() != null && call.connection().getPeerNodeId() == nodeId)
-        .forEach(call -> call.fail("the direct link to nodeId=" + nodeId + " is down"));
-  }
-
   private void scheduleSweep(long timeMillis) {
     if (sweepTimer != null) {
       sweepTimer.cancel();

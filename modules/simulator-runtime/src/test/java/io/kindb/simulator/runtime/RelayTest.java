@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
-import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,19 +54,6 @@ class RelayTest {
   }
 
   @Test
-  void callOnACutLinkFailsAsSoonAsARelayIsFound() {
-    simulation.getNetwork().block(getNode(1), getNode(2));
-    long startMillis = simulation.getNowMillis();
-
-    Promise<Boolean> call =
-        getNode(1).getProcess().getMessenger(1).call(SERVICE, 2, 0, true, 10_000);
-
-    assertThatThrownBy(() -> simulation.await(call)).hasMessageContaining("direct link");
-    assertThat(simulation.getNowMillis() - startMillis).isLessThan(1_000);
-    assertThat(countHops()).isEqualTo(4);
-  }
-
-  @Test
   void responseForAnEarlierProcessEndsNoCall() {
     cutDirectLink();
     getNode(2).pause();
@@ -80,8 +66,7 @@ class RelayTest {
     Promise<Boolean> unansweredCall = callNode(2);
     getNode(2).resume();
 
-    assertThatThrownBy(() -> simulation.await(unansweredCall))
-        .isInstanceOf(UnreachableException.class);
+    assertThatThrownBy(() -> simulation.await(unansweredCall)).hasMessageContaining("timeout");
     assertThat(callerNodeIds).containsExactly(1);
   }
 
