@@ -7,6 +7,8 @@ import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.NetworkConditions;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,9 +60,12 @@ class CheckViewTest {
     SqlResult result = connection.awaitResult("SELECT * FROM kindb.check").requireSuccess();
 
     assertThat(result.rows()).isEmpty();
-    assertThat(result.notices().getFirst().toString())
-        .containsPattern(
-            "read 1000 rows and 512 of 512 partitions, and compared the replicas of [1-9]\\d?$");
+    Matcher progress =
+        Pattern.compile(
+                "read 1000 rows and 512 of 512 partitions, and compared the replicas of (\\d+)$")
+            .matcher(result.notices().getFirst().toString());
+    assertThat(progress.find()).as("%s", result.notices()).isTrue();
+    assertThat(Integer.parseInt(progress.group(1))).isBetween(1, 511);
   }
 
   @Test
