@@ -97,6 +97,8 @@ public record Catalog(
                       case Domain domain -> domain.databaseId() == databaseId;
                       case Routine routine -> routine.namespace().databaseId() == databaseId;
                       case DatabaseLock lock -> lock.databaseId() == databaseId;
+                      case Comment comment ->
+                          comment.isShared() || comment.databaseId() == databaseId;
                       case Role _, DatabaseEntry _, CopyMark _ -> true;
                     })
             .toList());

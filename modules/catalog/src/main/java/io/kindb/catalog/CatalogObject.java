@@ -11,7 +11,8 @@ public sealed interface CatalogObject
         DatabaseLock,
         Publication,
         View,
-        Domain {
+        Domain,
+        Comment {
   int id();
 
   String name();

@@ -158,6 +158,34 @@ class DumpTest {
   }
 
   @Test
+  void restoresCommentsAndTypesOfOtherSchemas() throws Exception {
+    runSql(
+        """
+        CREATE SCHEMA app;
+        CREATE TYPE state AS ENUM ('a', 'b');
+        CREATE TYPE app.state AS ENUM ('b', 'a');
+        CREATE DOMAIN app.code AS int CONSTRAINT positive CHECK (VALUE > 0);
+        CREATE TABLE app.t (id serial PRIMARY KEY, s state DEFAULT 'a'::state, u app.state DEFAULT 'a'::app.state, c app.code UNIQUE);
+        INSERT INTO app.t DEFAULT VALUES;
+        CREATE FUNCTION app.f(app.state, state) RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE FUNCTION g() RETURNS SETOF app.t LANGUAGE sql AS 'SELECT * FROM app.t';
+        COMMENT ON SCHEMA app IS 'schema';
+        COMMENT ON TYPE app.state IS 'enum';
+        COMMENT ON CONSTRAINT positive ON DOMAIN app.code IS 'check';
+        COMMENT ON TABLE app.t IS E'it''s\\n\\\\.\\n100%';
+        COMMENT ON COLUMN app.t.u IS 'column';
+        COMMENT ON SEQUENCE app.t_id_seq IS 'sequence';
+        COMMENT ON INDEX app.t_c_key IS 'index';
+        COMMENT ON CONSTRAINT t_c_key ON app.t IS 'unique';
+        COMMENT ON FUNCTION app.f IS 'function'""");
+    assertSameAfterRestore(
+        """
+        SELECT concat((SELECT concat(s < 'b', u < 'b', pg_typeof(u)) FROM g()),
+          (SELECT string_agg(concat(classoid, objsubid, description), '' ORDER BY description) FROM pg_description))""");
+    assertThat(queryValue("SELECT count(*) FROM pg_description")).isEqualTo("9");
+  }
+
+  @Test
   void omitsOnlyPendingDeleteRowsOfATableWithAGeneratedColumn() throws Exception {
     runSql(
         """

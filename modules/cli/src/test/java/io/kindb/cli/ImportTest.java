@@ -298,6 +298,14 @@ class ImportTest {
         CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
         CREATE PROCEDURE do_nothing() LANGUAGE sql AS '';
         CREATE TRIGGER keep_row INSTEAD OF INSERT ON numbers FOR EACH ROW EXECUTE FUNCTION keep_row();
+        CREATE SCHEMA app;
+        CREATE TYPE app.state AS ENUM ('a');
+        CREATE TABLE app.jobs (id int PRIMARY KEY, state app.state DEFAULT 'a');
+        INSERT INTO app.jobs VALUES (1);
+        COMMENT ON COLUMN app.jobs.state IS 'column';
+        COMMENT ON CONSTRAINT quantity_check ON DOMAIN quantity IS 'check';
+        COMMENT ON INDEX hosts_tags IS 'omitted';
+        COMMENT ON FUNCTION keep_row IS 'function';
         INSERT INTO hosts VALUES (1, '192.0.2.1', 3, '{a}')""");
     assertFailure(
         startImport(),
@@ -321,6 +329,10 @@ class ImportTest {
       assertThat(queryLines(target, "SELECT address, n + 1 FROM hosts"))
           .containsExactly("192.0.2.1/32\t4", "192.0.2.2/32\t5");
       assertThat(queryLines(target, "TABLE doubles")).containsExactly("6", "8");
+      assertThat(queryLines(target, "SELECT state, pg_typeof(state) FROM app.jobs"))
+          .containsExactly("a\tapp.state");
+      assertThat(queryLines(target, "SELECT description FROM pg_description"))
+          .containsExactlyInAnyOrder("column", "check", "function");
     }
     assertFailure(startImport("--skip-unsupported"), "needs an empty database");
   }

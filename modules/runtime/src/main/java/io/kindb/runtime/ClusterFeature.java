@@ -7,6 +7,9 @@ package io.kindb.runtime;
  * data.
  */
 public enum ClusterFeature {
+  /** The catalog stores comments. */
+  COMMENTS(7),
+
   /** Frames carry {@link Echoes}, by which a gateway confirms the leaders of its reads. */
   ECHOES(7),
 

@@ -93,6 +93,7 @@ final class SchemaReader {
   private final SequenceDefinitions sequences;
   private final List<String> viewCreations;
   private final RoutineStatements routines;
+  private final List<String> comments;
   private final DomainStatements domains;
   private final Map<ColumnId, String> defaultsByColumn;
   private final List<TableConstraint> constraints;
@@ -116,6 +117,7 @@ final class SchemaReader {
         snapshot.queryRows(
             CONSTRAINTS_QUERY, row -> readConstraint(row, indexConstants, violatedCheckOids));
     routines = RoutineStatements.readStatements(snapshot);
+    comments = CommentStatements.readStatements(snapshot);
     domains = DomainStatements.readStatements(snapshot, violatedCheckOids);
     constraints.sort(Comparator.comparingLong(TableConstraint::oid));
     var columnsByOid = new HashMap<Long, List<DumpTable.DumpColumn>>();
@@ -213,7 +215,9 @@ final class SchemaReader {
     statements.addAll(
         0,
         ExtensionStatements.formatCreations(
-            snapshot, Stream.concat(statements.stream(), listStatementsAfterRows().stream())));
+            snapshot,
+            Stream.concat(statements.stream(), listStatementsAfterRows().stream())
+                .filter(statement -> !statement.startsWith("COMMENT "))));
     statements.addAll(0, formatSchemas());
     return statements;
   }
@@ -241,6 +245,7 @@ final class SchemaReader {
     }
     statements.addAll(domains.unvalidatedChecks());
     statements.addAll(routines.triggers());
+    statements.addAll(comments);
 
     return statements;
   }

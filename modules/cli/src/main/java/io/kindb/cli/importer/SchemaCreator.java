@@ -51,6 +51,10 @@ final class SchemaCreator {
       createObject(sql);
     }
     createForTables(schema.triggers());
+    for (String sql : schema.comments()) {
+      // It fails if its object was omitted, which is listed already.
+      var _ = tryStatement(sql);
+    }
   }
 
   /** A domain can use a later domain, or a function. Returns the functions that remain. */

@@ -24,7 +24,8 @@ record SourceSchema(
     List<String> views,
     List<TableDefinition> triggers,
     List<String> validations,
-    List<String> foreignObjects) {
+    List<String> foreignObjects,
+    List<String> comments) {
   record TableDefinition(long tableOid, String sql) {
     static TableDefinition readDefinition(ResultSet row) throws SQLException {
       return new TableDefinition(row.getLong(1), row.getString(2));
@@ -168,6 +169,15 @@ record SourceSchema(
       WHERE NOT EXISTS (SELECT FROM pg_depend WHERE classid = class_oid AND objid = oid AND refobjid <> oid AND deptype IN ('e', 'i'))
       ORDER BY 1""";
 
+  /** Initdb's objects have lower OIDs. */
+  private static final String COMMENTS =
+      """
+      SELECT format('COMMENT ON %s %s IS %L', regexp_replace(type, '^.* ', ''),
+        CASE type WHEN 'domain constraint' THEN regexp_replace(identity, '^(("[^"]*")+|[^ ]+) on ', '\\1 on domain ') ELSE identity END, description)
+      FROM pg_description, pg_identify_object(classoid, objoid, objsubid)
+      WHERE objoid >= 16384 AND type ~ '^(schema|type|function|index|sequence|trigger|(table|view)( column)?|(table|domain) constraint)$'
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = classoid AND objid = objoid AND deptype = 'e')""";
+
   private static final int MAX_REPORTED_CHANGE_COUNT = 10;
 
   static SourceSchema readSchema(SqlSession source) throws SQLException {
@@ -213,7 +223,8 @@ record SourceSchema(
             source.queryStrings(COMMON_RELATIONS + VIEWS),
             source.queryRows(COMMON_RELATIONS + TRIGGERS, TableDefinition::readDefinition),
             source.queryStrings(COMMON_RELATIONS + VALIDATIONS),
-            source.queryStrings(COMMON_RELATIONS + FOREIGN_OBJECTS));
+            source.queryStrings(COMMON_RELATIONS + FOREIGN_OBJECTS),
+            source.queryStrings(COMMENTS));
     source.execute("COMMIT");
     return schema;
   }

@@ -4,6 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Comment;
 import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.Index;
@@ -128,6 +129,7 @@ public final class CatalogSizes {
               + estimateTextBytes(role.scramSecret())
               + sumSizes(
                   role.grants(), grant -> LABEL_BYTES + estimateTextBytes(grant.relationName()));
+      case Comment comment -> estimateElementBytes(comment.text());
       default -> ELEMENT_BYTES;
     };
   }

@@ -124,7 +124,41 @@ public sealed interface DdlCommand {
   /** {@code ALTER SCHEMA name OWNER TO owner}; {@code owner} is null for CURRENT_USER. */
   record SetSchemaOwner(String name, @Nullable String owner) implements DdlCommand {}
 
-  /** A statement such as COMMENT ON, which has no effect but {@code notice}. */
+  /**
+   * COMMENT ON.
+   *
+   * @param name that of the object or, if {@code member} is not empty, of its relation or domain
+   * @param function not null exactly for a function
+   * @param text empty to remove the comment
+   */
+  record SetComment(
+      ObjectKind kind,
+      QualifiedName name,
+      String member,
+      RoutineCommand.@Nullable Reference function,
+      String text)
+      implements DdlCommand {
+    /** The keyword after ON. */
+    public enum ObjectKind {
+      TABLE,
+      VIEW,
+      INDEX,
+      SEQUENCE,
+      COLUMN,
+      CONSTRAINT,
+      DOMAIN_CONSTRAINT,
+      TRIGGER,
+      TYPE,
+      DOMAIN,
+      FUNCTION,
+      SCHEMA,
+      PUBLICATION,
+      DATABASE,
+      ROLE
+    }
+  }
+
+  /** A statement such as CREATE EXTENSION, which has no effect but {@code notice}. */
   record Skipped(String commandTag, String notice) implements DdlCommand {}
 
   record Drop(RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)

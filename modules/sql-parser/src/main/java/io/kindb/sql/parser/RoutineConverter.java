@@ -30,12 +30,16 @@ final class RoutineConverter extends ClauseReader {
 
   /** Returns null if {@code tokens} are those of another kind of statement. */
   static @Nullable Statement convertStatement(List<SqlToken> tokens) {
-    if (!List.of("do", "create", "alter", "drop").contains(tokens.getFirst().getText())) {
+    if (!List.of("do", "create", "alter", "drop", "comment")
+        .contains(tokens.getFirst().getText())) {
       return null;
     }
     var converter = new RoutineConverter(tokens);
     if (converter.acceptWord("do")) {
       return converter.readDo();
+    }
+    if (converter.acceptPhrase("comment", "on")) {
+      return converter.acceptWord("function", "routine") ? converter.readComment() : null;
     }
     RoutineCommand command = converter.readCommand();
     if (command == null) {
@@ -55,6 +59,22 @@ final class RoutineConverter extends ClauseReader {
       throw converter.createSyntaxError();
     }
     return reference;
+  }
+
+  /** The grammar would require the argument types. */
+  private Statement readComment() {
+    Reference function = readReference();
+    if (!acceptWord("is")) {
+      throw createSyntaxError();
+    }
+    String text = acceptWord("null") ? "" : readString();
+    if (hasNext()) {
+      throw createSyntaxError();
+    }
+    return new DdlStatement(
+        new DdlCommand.SetComment(
+            DdlCommand.SetComment.ObjectKind.FUNCTION, function.name(), "", function, text),
+        getTextFrom(0));
   }
 
   private Statement readDo() {

@@ -61,7 +61,7 @@ final class StatementConverter {
       case RULE_schema_alter -> createDdl(node, node.readNextRule(AlterConverter::convertAlter));
       case RULE_schema_drop -> createDdl(node, node.readNextRule(DdlConverter::convertDrop));
       case RULE_comment_on_statement ->
-          createDdl(node, node.readNextRule(UtilityConverter::convertComment));
+          createDdl(node, node.readNextRule(CommentConverter::convertComment));
       case RULE_truncate_stmt -> createDdl(node, node.readNextRule(DdlConverter::convertTruncate));
 
       default -> readKeywordStatement(node);

@@ -1,13 +1,9 @@
 package io.kindb.sql.parser;
 
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMENT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EXPLAIN;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IS;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_analyze_keyword;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_analyze_mode;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_columns;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_comment_member_object;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_data_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_explain_option;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_explain_query;
@@ -17,7 +13,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_va
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VACUUM;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VERBOSE;
 
-import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.Option;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Statement;
@@ -26,7 +21,7 @@ import io.kindb.sql.ast.Statement.Maintenance;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Converts EXPLAIN, COMMENT, VACUUM and ANALYZE. */
+/** Converts EXPLAIN, VACUUM and ANALYZE. */
 final class UtilityConverter {
   private UtilityConverter() {}
 
@@ -46,14 +41,6 @@ final class UtilityConverter {
             RULE_explain_query,
             query -> query.readRule(RULE_data_statement, DmlConverter::convertDataStatement));
     return new Explain(statement, List.copyOf(options));
-  }
-
-  static DdlCommand convertComment(SyntaxNode node) {
-    node.requireTokens(COMMENT, ON);
-    node.acceptRule(RULE_comment_member_object);
-    node.requireTokens(IS);
-    node.readToken();
-    return new DdlCommand.Skipped("COMMENT", "comments are not stored, skipping");
   }
 
   static Maintenance readVacuum(SyntaxNode node) {

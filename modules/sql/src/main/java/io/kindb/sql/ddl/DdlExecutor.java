@@ -190,6 +190,7 @@ public final class DdlExecutor {
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
       case DdlCommand.Skipped skipped -> skipped.commandTag();
+      case DdlCommand.SetComment _ -> "COMMENT";
       case DdlCommand.DomainCommand.Create _ -> "CREATE DOMAIN";
       case DdlCommand.DomainCommand.Remove _ -> "DROP DOMAIN";
       case DdlCommand.DomainCommand _ -> "ALTER DOMAIN";
@@ -245,6 +246,9 @@ public final class DdlExecutor {
       case SetSchemaOwner setOwner -> namespaces.checkSchemaOwner(setOwner);
       case DdlCommand.Skipped skipped ->
           draft.addNotice(new SqlException(SqlState.SUCCESSFUL_COMPLETION, skipped.notice()));
+      case DdlCommand.SetComment comment ->
+          new CommentCommands(draft)
+              .applyCommand(comment, new FunctionCommands(draft, expressions, context));
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
       case DdlCommand.OfRoutine(RoutineCommand routine) ->
           new FunctionCommands(draft, expressions, context).applyCommand(routine, roles);
@@ -261,6 +265,7 @@ public final class DdlExecutor {
     RoutineDependents.adaptDependents(draft, command);
     views.adaptViews();
     new GrantCommands(draft).adaptGrants();
+    new CommentCommands(draft).adaptComments();
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     ActionTargetRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     if (!DumpMarkers.isLoadingDump(context)) {
@@ -281,6 +286,9 @@ public final class DdlExecutor {
         switch (command) {
           case DdlCommand.LockTable _ -> Role.Privilege.WRITE_DATA;
           case DdlCommand.LockDatabase _ -> Role.Privilege.SUPERUSER;
+          case DdlCommand.SetComment comment
+              when comment.kind() == DdlCommand.SetComment.ObjectKind.ROLE ->
+              Role.Privilege.SUPERUSER;
           default -> Role.Privilege.OWN_SCHEMA;
         },
         getCommandTag(command));

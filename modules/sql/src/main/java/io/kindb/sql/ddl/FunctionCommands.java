@@ -248,7 +248,7 @@ record FunctionCommands(
     }
   }
 
-  private @Nullable Routine resolveFunction(RoutineCommand.Reference reference, boolean ifExists) {
+  @Nullable Routine resolveFunction(RoutineCommand.Reference reference, boolean ifExists) {
     QualifiedName name = reference.name();
     if (PostgresList.FUNCTIONS.containsName(name.name())
         && (name.schema() == null || name.schema().equals(NameScope.SYSTEM_SCHEMA_NAME))) {

@@ -101,6 +101,7 @@ final class TableCommands {
           .listIndexes(CatalogRelation.qualifyName(namespace, command.name().name()))
           .forEach(new IndexCommands(draft, expressions)::createIndex);
     }
+    templates.forEach(template -> template.copyComments(draft.getTable(tableId)));
   }
 
   void alterTable(AlterTable command) {

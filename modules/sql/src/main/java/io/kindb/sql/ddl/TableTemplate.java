@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Comment;
 import io.kindb.catalog.Generation;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
@@ -22,6 +23,7 @@ import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +120,50 @@ record TableTemplate(CatalogDraft draft, LikeClause clause, Table source) {
                     index.nullsNotDistinct(),
                     index.storageParameters()))
         .toList();
+  }
+
+  /**
+   * Gives the columns, checks and indexes that {@code copy} has got from the source their comments.
+   */
+  void copyComments(Table copy) {
+    if (!includes("comments")) {
+      return;
+    }
+    source.columns().stream()
+        .filter(Column::isVisible)
+        .forEach(column -> copyComment(Comment.Kind.COLUMN, column.name(), copy, column.name()));
+    source.checks().stream()
+        .filter(_ -> includes("constraints"))
+        .forEach(check -> copyComment(Comment.Kind.CONSTRAINT, check.name(), copy, check.name()));
+    var indexes =
+        new ArrayList<>(
+            CatalogRelation.streamIndexes(copy).filter(_ -> includes("indexes")).toList());
+    for (CatalogRelation.OfIndex original : CatalogRelation.streamIndexes(source).toList()) {
+      indexes.stream()
+          .filter(index -> describeIndex(index).equals(describeIndex(original)))
+          .findFirst()
+          .ifPresent(
+              index -> {
+                indexes.remove(index);
+                copyComment(Comment.Kind.INDEX, original.getName(), copy, index.getName());
+              });
+    }
+  }
+
+  private static List<Object> describeIndex(CatalogRelation.OfIndex index) {
+    return List.of(
+        index.isPrimaryKey(),
+        index.index().constraint(),
+        index.index().kind(),
+        DefinitionFormatter.listKeyParts(index),
+        String.valueOf(DefinitionFormatter.findPredicate(index.index())));
+  }
+
+  private void copyComment(Comment.Kind kind, String sourceName, Table copy, String name) {
+    new CommentCommands(draft)
+        .copyComment(
+            new Comment.Target(kind, source.getOid(), sourceName),
+            new Comment.Target(kind, copy.getOid(), name));
   }
 
   private static Expression parseStoredText(String text) {

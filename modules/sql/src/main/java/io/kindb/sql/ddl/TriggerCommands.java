@@ -52,7 +52,7 @@ record TriggerCommands(
     }
     var bound =
         new Trigger(
-            draft.allocateId(),
+            existing == null || existing.isDeferrable() ? draft.allocateId() : existing.id(),
             create.name(),
             selectTiming(firing),
             events,

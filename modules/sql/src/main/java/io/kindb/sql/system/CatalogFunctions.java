@@ -51,6 +51,7 @@ public final class CatalogFunctions {
     FunctionCatalogs.register(registry);
     TriggerCatalogs.register(registry);
     ViewCatalogs.register(registry);
+    CommentCatalogs.register(registry);
     registerDefinitions(registry);
     registerProperties(registry);
     registerAbsentFeatures(registry);
@@ -110,14 +111,10 @@ public final class CatalogFunctions {
         arguments -> arguments.getInt(0) == ServerCatalogs.UTF8_ENCODING ? "UTF8" : "");
   }
 
-  /** Clients call these for comments, partitioned tables and others, which cannot exist. */
+  /** Clients call these for partitioned tables and others, which cannot exist. */
   private static void registerAbsentFeatures(FunctionRegistry registry) {
     for (Signature signature :
         List.of(
-            Signature.of("obj_description", TEXT, OID),
-            Signature.of("obj_description", TEXT, OID, NAME),
-            Signature.of("shobj_description", TEXT, OID, NAME),
-            Signature.of("col_description", TEXT, OID, INTEGER),
             Signature.of("pg_get_partkeydef", TEXT, OID),
             Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {
       registry.addImmutable(signature, _ -> null);

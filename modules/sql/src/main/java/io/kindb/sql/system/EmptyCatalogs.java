@@ -12,7 +12,6 @@ final class EmptyCatalogs {
   private static final List<String> CATALOG_SIGNATURES =
       List.of(
           "pg_available_extensions name:name default_version:text installed_version:text comment:text",
-          "pg_description objoid classoid objsubid:int4 description:text",
           "pg_extension oid extname:name extowner extnamespace extrelocatable:bool extversion:text",
           "pg_inherits inhrelid inhparent inhseqno:int4 inhdetachpending:bool",
           "pg_matviews schemaname:name matviewname:name definition:text",

@@ -29,7 +29,8 @@ public final class SystemRelations {
               PublicationCatalogs.defineRelations(),
               EmptyCatalogs.defineRelations(),
               InformationSchema.defineRelations(),
-              ViewCatalogs.defineRelations())
+              ViewCatalogs.defineRelations(),
+              CommentCatalogs.defineRelations())
           .flatMap(List::stream)
           .toList();
 

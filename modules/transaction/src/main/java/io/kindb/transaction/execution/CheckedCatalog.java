@@ -2,6 +2,7 @@ package io.kindb.transaction.execution;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
+import io.kindb.catalog.Comment;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.DatabaseLock;
@@ -56,7 +57,7 @@ final class CheckedCatalog {
     Predicate<CatalogObject> objectFilter =
         object ->
             switch (object) {
-              case View _ -> false;
+              case View _, Comment _ -> false;
               case Role _, NamespaceEntry _, DatabaseEntry _ -> objects == ObjectScope.ALL;
               case EnumType _, Domain _ ->
                   objects == ObjectScope.ALL || isUsedByRoutine(schema.getCatalog(), object);
