@@ -1,7 +1,7 @@
 # Barriers that commits do not wait for
 
 **Problem.** After a power loss of 48 machines, 474 global barriers delayed commits for up to 3.2 s each, and the cluster served a third of its load. On six local nodes, lists beside one distant node cut unrelated writers from 872 updates a second to 54.
-A barrier lasted for the round trip to the slowest node, and only the readers limited their share of time. [The protocol](../../docs/internals/transactions.md#arbiters) has the argument for what was built.
+A barrier lasted for the round trip to the slowest node, and only the readers limited their share of time. [The protocol](../../docs/internals/snapshots.md#arbiters) has the argument for what was built.
 
 ## Options
 
