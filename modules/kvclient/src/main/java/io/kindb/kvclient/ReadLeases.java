@@ -10,9 +10,9 @@ import java.util.concurrent.TimeUnit;
  * Lets an echo confirm the reads that one event loop sends shortly after the echoed frame. A leader
  * that the follower elects later waits for longer than that before it serves.
  *
- * <p>On rarely used links this saves a quarter of the frames and of the median latency. It is off
- * by default, because a query can return outdated rows if the gateway's monotonic clock stops or is
- * a sixth slower than a node's. Turn it on where machines are never suspended. See
+ * <p>On rarely used links this saves a fifth of the frames and of the median latency. It is off by
+ * default, because a query can return outdated rows if the gateway's monotonic clock stops or is a
+ * sixth slower than a node's. Turn it on where machines are never suspended. See
  * journal/design/echoes.md.
  */
 final class ReadLeases {

@@ -1,15 +1,18 @@
 package io.kindb.simulator.packets;
 
+import io.kindb.control.AdminRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Prints the frames and the simulated latency of the mix on 48 nodes. The arguments are {@code
  * ordinary} or {@code tunnelled}, the event loops of a node, and rates in requests per millisecond.
- * The property {@code slowNodes} gives that many nodes a long jitter.
+ * The property {@code slowNodes} gives that many nodes a long jitter, {@code gateways} sends the
+ * requests through that many gateways, and {@code readLeases} turns those on.
  */
 final class MixLatencyBenchmark {
   private static final int WARMUP_MILLIS = 1_200;
@@ -28,8 +31,18 @@ final class MixLatencyBenchmark {
           .getNetwork()
           .setJitterMicros(cluster.getMachine(index), SLOW_NODE_JITTER_MICROS);
     }
+    int gatewayCount = Integer.getInteger("gateways", 0);
+    for (int count = 0; count < gatewayCount; count++) {
+      cluster.addGateway();
+    }
+    cluster.callAdmin(AdminRequest.Configure.setReadLeases(Boolean.getBoolean("readLeases")));
     cluster.getSimulation().runFor(40_000);
-    var traffic = new MixTraffic(cluster, tables);
+    int firstIndex = gatewayCount == 0 ? 0 : cluster.getNodeCount();
+    var traffic =
+        new MixTraffic(
+            cluster,
+            tables,
+            IntStream.range(firstIndex, cluster.getSqlNodeCount()).boxed().toList());
     for (String rate : Arrays.copyOfRange(arguments, 2, arguments.length)) {
       traffic.run(Integer.parseInt(rate), WARMUP_MILLIS);
       System.out.println(rate + ": " + traffic.run(Integer.parseInt(rate), DURATION_MILLIS));
