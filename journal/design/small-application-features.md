@@ -10,6 +10,7 @@ Real applications, pools and migration tools were run against 0.5.0, and these f
 | Named arguments | A syntax node that the overload resolution maps to parameters | Reordering in the parser, which has no catalog |
 | `bit` | A type for expressions only, as the string of its digits | A stored type. Every use that was seen converts a hash to an integer |
 | Client encodings | Single-byte ones, whose every byte is compared with PostgreSQL's table. A statement's text is decoded when it runs, since an earlier message of a pipeline can change the encoding | Multibyte ones: their tables have not been compared with PostgreSQL's, and a COPY chunk can end inside a character |
+| Advisory locks of one database | The key names its database from cluster version 7, and keeps its bucket. A key without one conflicts with all, so a lock that is held across the upgrade still excludes | Hashing the database into the key: old and new holders would miss each other |
 | `UNLISTEN` | It succeeds, since no session listens. asyncpg's pool sends it at every release | |
 | `hstore`, `pgcrypto` | Their missing objects give 0A000 only after the lookup has failed | Reserving the names, which would break users' own `digest` |
 

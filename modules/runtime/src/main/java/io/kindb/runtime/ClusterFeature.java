@@ -10,6 +10,9 @@ public enum ClusterFeature {
   /** The catalog stores comments. */
   COMMENTS(7),
 
+  /** An advisory lock belongs to its database. */
+  DATABASE_ADVISORY_LOCKS(7),
+
   /** Frames carry {@link Echoes}, by which a gateway confirms the leaders of its reads. */
   ECHOES(7),
 

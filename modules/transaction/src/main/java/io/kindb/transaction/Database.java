@@ -48,7 +48,8 @@ public interface Database {
       CommitGuard guard);
 
   /** Tries to take the cluster-wide lock on {@code key} for the session {@code processId}. */
-  Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId);
+  Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(
+      AdvisoryKey key, int databaseId, int processId);
 
   /**
    * Yields the sessions whose row locks or schema change the session {@code processId} of this loop

@@ -8,6 +8,7 @@ import io.kindb.kvclient.system.InternalRows;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
@@ -99,10 +100,14 @@ public final class AdvisoryLocks {
   }
 
   /**
-   * Tries to lock {@code key} for the session {@code processId}. Fails with SQLSTATE 40001 or
-   * 54000.
+   * Tries to lock {@code sessionKey} in {@code databaseId} for the session {@code processId}. Fails
+   * with SQLSTATE 40001 or 54000.
    */
-  public Promise<Acquisition> tryAcquire(AdvisoryKey key, int processId) {
+  public Promise<Acquisition> tryAcquire(AdvisoryKey sessionKey, int databaseId, int processId) {
+    AdvisoryKey key =
+        gateway.clusterVersion().isActive(ClusterFeature.DATABASE_ADVISORY_LOCKS)
+            ? new AdvisoryKey(sessionKey.value(), sessionKey.pair(), databaseId)
+            : sessionKey;
     lastToken =
         lastToken == 0
             ? gateway.loop().getRandom().nextLong()
@@ -230,7 +235,7 @@ public final class AdvisoryLocks {
             .mapToObj(storedHolders::get)
             .toList();
     for (Holder other : holders) {
-      if (other.key().equals(holder.key())) {
+      if (other.key().conflictsWith(holder.key())) {
         return Promise.of(createConflict(other));
       }
     }
@@ -255,7 +260,7 @@ public final class AdvisoryLocks {
               return IntStream.range(0, states.size())
                   .filter(index -> states.get(index) == HolderState.EXPIRED)
                   .mapToObj(storedHolders::get)
-                  .filter(expired -> expired.key().equals(holder.key()))
+                  .filter(expired -> expired.key().conflictsWith(holder.key()))
                   .findAny()
                   .map(expired -> confirmTakeover(lock, expired))
                   .orElseGet(() -> Promise.of(lock));
@@ -293,7 +298,7 @@ public final class AdvisoryLocks {
         bucket.holders().stream()
             .map(
                 holder ->
-                    full || holder.key().equals(key)
+                    full || holder.key().conflictsWith(key)
                         ? fetchState(holder)
                         : Promise.of(HolderState.ACTIVE))
             .toList());

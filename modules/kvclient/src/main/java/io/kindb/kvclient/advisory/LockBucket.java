@@ -23,6 +23,7 @@ record LockBucket(List<Holder> holders) {
 
   private static final int BUCKET_COUNT = 4096;
   private static final int FORMAT = 1;
+  private static final int FORMAT_WITH_DATABASES = 7;
   private static final Codec<LockBucket> CODEC = RecordCodec.create(LockBucket.class);
 
   static int computeIndex(AdvisoryKey key) {
@@ -38,11 +39,13 @@ record LockBucket(List<Holder> holders) {
   static LockBucket decode(byte @Nullable [] storedValue) {
     return storedValue == null
         ? new LockBucket(List.of())
-        : CODEC.readToEnd(InternalRows.openContent(storedValue, FORMAT));
+        : CODEC.readToEnd(InternalRows.openContent(storedValue, FORMAT_WITH_DATABASES));
   }
 
   byte[] encodePayload(long keyStamp) {
-    ByteWriter writer = InternalRows.startPayload(FORMAT, keyStamp);
+    boolean hasDatabases = holders.stream().anyMatch(holder -> holder.key.databaseId() != null);
+    ByteWriter writer =
+        InternalRows.startPayload(hasDatabases ? FORMAT_WITH_DATABASES : FORMAT, keyStamp);
     CODEC.write(writer, this);
     return writer.toByteArray();
   }

@@ -46,8 +46,17 @@ final class RecordingClient implements SessionClient {
   }
 
   RecordingClient(Simulation simulation, SessionFactory factory, Role role, String userName) {
+    this(simulation, factory, role, userName, "kindb");
+  }
+
+  RecordingClient(
+      Simulation simulation,
+      SessionFactory factory,
+      Role role,
+      String userName,
+      String databaseName) {
     this.simulation = simulation;
-    session = factory.openSession(role, Map.of("user", userName, "database", "kindb"), this);
+    session = factory.openSession(role, Map.of("user", userName, "database", databaseName), this);
   }
 
   /** Runs a simple query and returns its rows. */

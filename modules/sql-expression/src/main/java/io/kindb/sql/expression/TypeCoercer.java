@@ -51,6 +51,11 @@ public final class TypeCoercer {
               BitCasts.createConversion(Math.max(1, target.modifier()))));
     }
     BoundExpression converted = tryCoerce(expression, target.type(), context);
+    if (converted == null
+        && expression.type().isArray()
+        && target.type().getScalarType().isObjectReference()) {
+      throw SqlException.createUnsupported("a cast of an array to " + target.type().getSqlName());
+    }
     if (converted == null) {
       throw new SqlException(
           context == CastContext.EXPLICIT ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,

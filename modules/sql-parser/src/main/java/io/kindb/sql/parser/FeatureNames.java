@@ -25,10 +25,39 @@ final class FeatureNames {
     while (index < parent.getChildCount() && collectKeywords(parent.getChild(index), keywords)) {
       index++;
     }
-    if (!keywords.isEmpty()) {
-      return String.join(" ", keywords).toUpperCase(Locale.ROOT);
+    if (keywords.isEmpty()) {
+      return "this form of " + SQLParser.ruleNames[parent.getRuleIndex()].replace('_', ' ');
     }
-    return "this form of " + SQLParser.ruleNames[parent.getRuleIndex()].replace('_', ' ');
+    String words = String.join(" ", keywords).toUpperCase(Locale.ROOT);
+    String context = findContext(parent);
+    return switch (words) {
+      case "INTO" -> "SELECT INTO";
+      case "EXCLUDE", "EXCLUDE USING" ->
+          context.isEmpty() ? "a frame with EXCLUDE" : "an exclusion constraint";
+      default -> {
+        if (words.startsWith(context)) {
+          yield words;
+        }
+        yield context.endsWith(words) ? context : words + " in " + context;
+      }
+    };
+  }
+
+  /** Returns the leading keywords of the DDL statement around {@code node}, or "". */
+  private static String findContext(ParserRuleContext node) {
+    for (ParserRuleContext rule = node; rule != null; rule = rule.getParent()) {
+      if (rule.getRuleIndex() == SQLParser.RULE_select_stmt) {
+        return "";
+      }
+      if (rule.getRuleIndex() == SQLParser.RULE_schema_statement) {
+        var keywords = new ArrayList<String>();
+        collectKeywords(rule, keywords);
+        return rule.equals(node.getParent())
+            ? ""
+            : String.join(" ", keywords).toUpperCase(Locale.ROOT);
+      }
+    }
+    return "";
   }
 
   /** Appends the leading keywords of {@code tree}, and returns whether it has only keywords. */

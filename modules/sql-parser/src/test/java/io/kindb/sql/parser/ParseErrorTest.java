@@ -17,7 +17,7 @@ class ParseErrorTest {
       textBlock =
           """
       COPY (DELETE FROM t RETURNING a) TO STDOUT => a data-modifying statement in COPY
-      SELECT a INTO u FROM t => INTO
+      SELECT a INTO u FROM t => SELECT INTO
       SELECT * FROM a NATURAL JOIN b => NATURAL JOIN
       SELECT * FROM t TABLESAMPLE system (1) => TABLESAMPLE
       SELECT a FROM t GROUP BY ROW (a) => ROW in GROUP BY
@@ -34,17 +34,17 @@ class ParseErrorTest {
       COMMIT AND CHAIN => COMMIT AND CHAIN
       LOCK TABLE t IN ROW SHARE MODE => LOCK TABLE in a mode that admits other writers
       CREATE MATERIALIZED VIEW v AS SELECT 1 => a materialized view
-      CREATE TEMP TABLE t (a int) => TEMP TABLE
-      CREATE TABLE t (a int) PARTITION BY HASH (a) => PARTITION BY HASH
-      CREATE TABLE t (a int) INHERITS (p) => INHERITS
+      CREATE TEMP TABLE t (a int) => CREATE TEMP TABLE
+      CREATE TABLE t (a int) PARTITION BY HASH (a) => PARTITION BY HASH in CREATE TABLE
+      CREATE TABLE t (a int) INHERITS (p) => INHERITS in CREATE TABLE
       CREATE TABLE t (a int GENERATED ALWAYS AS (1) VIRTUAL) => a generated column that is not STORED
-      CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT) => NULLS NOT DISTINCT
-      CREATE TABLE t (a int, PRIMARY KEY (a) INCLUDE (b)) => INCLUDE
+      CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT) => NULLS NOT DISTINCT in CREATE TABLE
+      CREATE TABLE t (a int, PRIMARY KEY (a) INCLUDE (b)) => INCLUDE in CREATE TABLE
       CREATE TABLE t (a int PRIMARY KEY DEFERRABLE) => DEFERRABLE on a PRIMARY KEY or CHECK constraint
       CREATE TABLE t (a int REFERENCES p ON DELETE SET DEFAULT) => the referential action SET DEFAULT
-      CREATE TABLE t (a int REFERENCES p MATCH PARTIAL) => MATCH PARTIAL
+      CREATE TABLE t (a int REFERENCES p MATCH PARTIAL) => MATCH PARTIAL in CREATE TABLE
       CREATE INDEX ON t USING gist (a) => index access method "gist"
-      CREATE SEQUENCE s CYCLE => CYCLE
+      CREATE SEQUENCE s CYCLE => CYCLE in CREATE SEQUENCE
       ALTER TABLE t DISABLE TRIGGER ALL => DISABLE TRIGGER ALL
       """)
   void namesUnsupportedFeature(String sql, String expectedFeature) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the items of one FROM clause, and assigns each its columns in the block's rows. */
@@ -166,7 +167,10 @@ final class FromBinder {
           new Scope.Origin(
               null, relation.alias() == null ? virtualTable.getName().schema() : null, true),
           alias,
-          PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
+          Stream.concat(
+                  PostgresList.RELATIONS.getValues(virtualTable.getName().toString()).stream(),
+                  Stream.of("tableoid"))
+              .toList());
     }
     View view = context.findView(relation.name());
     if (view != null) {

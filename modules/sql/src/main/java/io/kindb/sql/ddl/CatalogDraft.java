@@ -264,6 +264,9 @@ final class CatalogDraft {
                         new SqlException(
                             SqlState.INVALID_SCHEMA_NAME,
                             "no schema has been selected to create in"));
+    if (schemaName.equals("pg_temp")) {
+      throw SqlException.createUnsupported("a temporary object");
+    }
     SqlException schemaError = findSchemaError(new QualifiedName(schemaName, name.name()));
     if (schemaError != null) {
       throw schemaError;

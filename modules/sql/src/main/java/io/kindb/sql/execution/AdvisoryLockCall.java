@@ -81,7 +81,11 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
     return frame
         .getSession()
         .getAdvisoryLocks()
-        .tryLock(createKey(operandValues), forTransaction, frame.getExecution()::checkRunning);
+        .tryLock(
+            createKey(operandValues),
+            frame.getNameScope().databaseId(),
+            forTransaction,
+            frame.getExecution()::checkRunning);
   }
 
   private static AdvisoryKey createKey(@Nullable Object[] operandValues) {

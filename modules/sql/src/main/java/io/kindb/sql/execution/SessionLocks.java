@@ -165,8 +165,8 @@ public final class SessionLocks implements CommitGuard {
    * @param statementCheck throws if the statement has ended, which then acquires nothing
    */
   Promise<AdvisoryLocks.Acquisition> tryLock(
-      AdvisoryKey key, boolean forTransaction, Runnable statementCheck) {
-    return acquireKey(key, statementCheck)
+      AdvisoryKey key, int databaseId, boolean forTransaction, Runnable statementCheck) {
+    return acquireKey(key, databaseId, statementCheck)
         .map(
             acquisition -> {
               if (acquisition instanceof AdvisoryLocks.Lock lock) {
@@ -190,7 +190,8 @@ public final class SessionLocks implements CommitGuard {
     return true;
   }
 
-  private Promise<AdvisoryLocks.Acquisition> acquireKey(AdvisoryKey key, Runnable statementCheck) {
+  private Promise<AdvisoryLocks.Acquisition> acquireKey(
+      AdvisoryKey key, int databaseId, Runnable statementCheck) {
     statementCheck.run();
     HeldLock existing = locksByKey.get(key);
     if (existing != null) {
@@ -203,7 +204,7 @@ public final class SessionLocks implements CommitGuard {
     }
     MemoryRefusals.resizeOrRefuse(memory, (locksByKey.size() + 1) * HEAP_BYTES_PER_KEY);
     lastRequestedKey = key;
-    return database.tryAdvisoryLock(key, processId);
+    return database.tryAdvisoryLock(key, databaseId, processId);
   }
 
   private static HeldLock acceptLock(AdvisoryLocks.Lock lock, Runnable statementCheck) {

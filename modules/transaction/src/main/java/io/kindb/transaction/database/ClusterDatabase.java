@@ -115,8 +115,9 @@ public final class ClusterDatabase implements Database {
   }
 
   @Override
-  public Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId) {
-    return advisoryLocks.tryAcquire(key, processId);
+  public Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(
+      AdvisoryKey key, int databaseId, int processId) {
+    return advisoryLocks.tryAcquire(key, databaseId, processId);
   }
 
   @Override
