@@ -13,3 +13,5 @@ Defaults, checks, indexes and views are stored as text, and are bound again by n
 `CREATE TABLE ... LIKE` feeds stored text back in as a statement, so it writes `public` out first. Without that, a copy under the path `a, public` would get `a.state` for `state`.
 
 A path without `public` no longer finds its types. A fallback to `public` was rejected: a migration for a tenant's schema tests `to_regtype('state') IS NULL` before it creates its own type.
+
+The first version missed a trigger's `WHEN`, which runs as a `SELECT` under the writer's path: a path without `public` failed every write with 42704. It now takes the same step as `LIKE`.

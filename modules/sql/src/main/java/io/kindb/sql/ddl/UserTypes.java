@@ -105,6 +105,13 @@ public final class UserTypes {
                     name.getSchemaName(), name.getLocalName(), name.modifiers(), name.array()));
   }
 
+  /** As {@link #qualifyStoredCasts(Expression)}, for a stored {@code text}. */
+  public static String qualifyStoredCasts(String text) {
+    Expression expression = SqlParser.parseExpression(text);
+    Expression qualified = qualifyStoredCasts(expression);
+    return qualified.equals(expression) ? text : SqlFormatter.formatExpression(qualified);
+  }
+
   private static Expression mapCasts(Expression expression, UnaryOperator<TypeName> mapping) {
     UnaryOperator<Expression> substitution =
         node -> {

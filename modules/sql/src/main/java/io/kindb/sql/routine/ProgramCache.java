@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.Trigger;
+import io.kindb.sql.ddl.UserTypes;
 import io.kindb.sql.parser.ProcedureParser;
 import java.util.LinkedHashMap;
 import java.util.function.Supplier;
@@ -35,7 +36,11 @@ final class ProgramCache {
     String condition = requireNonNull(trigger.condition());
     return getProgram(
         new Key(trigger.id(), condition),
-        () -> new Program("SELECT (%s) IS TRUE".formatted(condition), /* isSql= */ true, plans));
+        () ->
+            new Program(
+                "SELECT (%s) IS TRUE".formatted(UserTypes.qualifyStoredCasts(condition)),
+                /* isSql= */ true,
+                plans));
   }
 
   private Program getProgram(Key key, Supplier<Program> parser) {
