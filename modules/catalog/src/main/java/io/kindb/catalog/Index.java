@@ -3,6 +3,7 @@ package io.kindb.catalog;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name empty for a reverse index that no CREATE INDEX has named
  * @param columnIds the key columns or, with {@code expressions}, all columns that the index reads
- * @param constraint true if the index was declared as a UNIQUE constraint
+ * @param constraint true if the index was declared as a UNIQUE or EXCLUDE constraint
  * @param expressions null unless the index has a predicate or an expression in its key
  * @param includedColumnIds the INCLUDE list. No entry stores them, since every read confirms its
  *     entry at the row.
  * @param deferral null unless the index is that of a DEFERRABLE constraint
+ * @param exclusionMethod null unless the index is that of an EXCLUDE constraint, whose operators
+ *     are all {@code =}. It is then of the kind UNIQUE.
  */
 public record Index(
     int id,
@@ -28,7 +31,8 @@ public record Index(
     ElementState state,
     @Since(3) @Nullable IndexExpressions expressions,
     @Since(5) List<Integer> includedColumnIds,
-    @Since(5) ForeignKey.@Nullable Timing deferral) {
+    @Since(5) ForeignKey.@Nullable Timing deferral,
+    @Since(7) @Nullable ExclusionMethod exclusionMethod) {
   public Index(
       int id,
       String name,
@@ -37,7 +41,7 @@ public record Index(
       boolean constraint,
       ElementState state,
       @Nullable IndexExpressions expressions) {
-    this(id, name, kind, columnIds, constraint, state, expressions, List.of(), null);
+    this(id, name, kind, columnIds, constraint, state, expressions, List.of(), null, null);
   }
 
   /** Creates a plain index. */
@@ -49,6 +53,16 @@ public record Index(
       boolean constraint,
       ElementState state) {
     this(id, name, kind, columnIds, constraint, state, null);
+  }
+
+  /** The access method that an EXCLUDE constraint names. It affects only the catalog's rows. */
+  public enum ExclusionMethod {
+    @Tag(0)
+    BTREE,
+    @Tag(1)
+    GIST,
+    @Tag(2)
+    HASH
   }
 
   /** How entries are placed and constrained. */
@@ -104,17 +118,44 @@ public record Index(
 
   public Index withName(String newName) {
     return new Index(
-        id, newName, kind, columnIds, constraint, state, expressions, includedColumnIds, deferral);
+        id,
+        newName,
+        kind,
+        columnIds,
+        constraint,
+        state,
+        expressions,
+        includedColumnIds,
+        deferral,
+        exclusionMethod);
   }
 
   public Index withExpressions(IndexExpressions newExpressions) {
     return new Index(
-        id, name, kind, columnIds, constraint, state, newExpressions, includedColumnIds, deferral);
+        id,
+        name,
+        kind,
+        columnIds,
+        constraint,
+        state,
+        newExpressions,
+        includedColumnIds,
+        deferral,
+        exclusionMethod);
   }
 
   public Index withIncludedColumns(List<Integer> newColumnIds) {
     return new Index(
-        id, name, kind, columnIds, constraint, state, expressions, newColumnIds, deferral);
+        id,
+        name,
+        kind,
+        columnIds,
+        constraint,
+        state,
+        expressions,
+        newColumnIds,
+        deferral,
+        exclusionMethod);
   }
 
   public Index withTiming(ForeignKey.Timing timing) {
@@ -127,7 +168,26 @@ public record Index(
         state,
         expressions,
         includedColumnIds,
-        timing == ForeignKey.Timing.NOT_DEFERRABLE ? null : timing);
+        timing == ForeignKey.Timing.NOT_DEFERRABLE ? null : timing,
+        exclusionMethod);
+  }
+
+  public boolean isExclusion() {
+    return exclusionMethod != null;
+  }
+
+  /**
+   * Returns whether statements see the index as UNIQUE: one that ON CONFLICT can infer, or a
+   * foreign key can reference.
+   */
+  public boolean isDeclaredUnique() {
+    return kind == Kind.UNIQUE && exclusionMethod == null;
+  }
+
+  public String getAccessMethod() {
+    return exclusionMethod != null
+        ? exclusionMethod.name().toLowerCase(Locale.ROOT)
+        : isInverted() ? "gin" : "btree";
   }
 
   public ForeignKey.Timing getTiming() {
@@ -142,6 +202,15 @@ public record Index(
   /** Returns the index as that of the UNIQUE constraint {@code constraintName}. */
   public Index toConstraint(String constraintName) {
     return new Index(
-        id, constraintName, kind, columnIds, true, state, expressions, includedColumnIds, deferral);
+        id,
+        constraintName,
+        kind,
+        columnIds,
+        true,
+        state,
+        expressions,
+        includedColumnIds,
+        deferral,
+        exclusionMethod);
   }
 }

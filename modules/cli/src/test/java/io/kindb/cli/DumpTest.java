@@ -186,6 +186,20 @@ class DumpTest {
   }
 
   @Test
+  void restoresExclusionConstraints() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, name text, active bool, EXCLUDE USING gist (name WITH =, (id % 2) WITH =),
+          EXCLUDE (lower(name) WITH =) WHERE (active) DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO t VALUES (1, 'a', true), (2, 'a', false)""");
+    assertThat(createDump()).contains("btree_gist").doesNotContain("CREATE INDEX");
+    assertSameAfterRestore(
+        "SELECT string_agg(pg_get_constraintdef(oid), '' ORDER BY conname) FROM pg_constraint");
+    assertThatThrownBy(() -> runSql("INSERT INTO t VALUES (3, 'A', true)"))
+        .hasMessageContaining("t_lower_excl");
+  }
+
+  @Test
   void omitsOnlyPendingDeleteRowsOfATableWithAGeneratedColumn() throws Exception {
     runSql(
         """

@@ -25,6 +25,9 @@ public enum ClusterFeature {
   /** A default can name an enum that is not the type of its column. */
   ENUM_DEFAULTS(7),
 
+  /** An index can be that of an EXCLUDE constraint. */
+  EXCLUSION_CONSTRAINTS(7),
+
   /** A stored expression can use the functions and the syntax that release 0.6.0 added. */
   EXPRESSIONS_OF_VERSION_7(7),
 

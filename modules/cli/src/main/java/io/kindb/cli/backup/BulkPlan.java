@@ -19,7 +19,7 @@ final class BulkPlan {
               + NAME
               + ")\\s+ADD CONSTRAINT (?<name>"
               + NAME
-              + ") (?<kind>PRIMARY KEY|UNIQUE|FOREIGN KEY) .*");
+              + ") (?<kind>PRIMARY KEY|UNIQUE|EXCLUDE|FOREIGN KEY) .*");
   private static final Pattern INDEX = Pattern.compile("CREATE (UNIQUE )?INDEX ");
 
   /**

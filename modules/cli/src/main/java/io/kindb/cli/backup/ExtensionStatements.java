@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 final class ExtensionStatements {
   private static final String BTREE_GIN_QUERY =
       "SELECT 'btree_gin' FROM pg_catalog.pg_class WHERE relam = 2742 AND relnatts > 1";
+  private static final String BTREE_GIST_QUERY =
+      "SELECT 'btree_gist' FROM pg_catalog.pg_class WHERE relam = 783";
+
   private static final String PUBLIC_SCHEMA_QUERY =
       "SELECT nspname FROM pg_catalog.pg_namespace WHERE nspname = 'public'";
 
@@ -26,6 +29,7 @@ final class ExtensionStatements {
   static List<String> formatCreations(DumpSnapshotReader snapshot, Stream<String> definitions)
       throws SQLException {
     var names = new TreeSet<>(snapshot.queryStrings(BTREE_GIN_QUERY));
+    names.addAll(snapshot.queryStrings(BTREE_GIST_QUERY));
     if (definitions
         .flatMap(definition -> TRIGRAM_USE.matcher(definition).results())
         .anyMatch(match -> match.group("use") != null)) {

@@ -122,7 +122,8 @@ final class Elements {
         state,
         index.expressions(),
         index.includedColumnIds(),
-        index.deferral());
+        index.deferral(),
+        index.exclusionMethod());
   }
 
   static Index withState(Index index, ElementState state) {

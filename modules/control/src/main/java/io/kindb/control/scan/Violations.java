@@ -34,7 +34,15 @@ record Violations(Table table, RowEvaluator evaluator) {
   }
 
   SqlException createDuplicateError(IndexSchema index, Row row) {
-    return createDuplicateError(index.getIndex().name(), createRowErrors(row).formatKey(index));
+    String name = index.getIndex().name();
+    String key = createRowErrors(row).formatKey(index);
+    return index.getIndex().isExclusion()
+        ? createError(
+                SqlState.EXCLUSION_VIOLATION,
+                "could not create exclusion constraint \"%s\"".formatted(name),
+                "Key %s conflicts with key %s.".formatted(key, key))
+            .withField(Field.CONSTRAINT, name)
+        : createDuplicateError(name, key);
   }
 
   SqlException createDuplicateError(String indexName, List<Integer> columnIds, Row row) {

@@ -1,6 +1,7 @@
 package io.kindb.sql.ast;
 
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,15 @@ public sealed interface TableConstraint {
       this(name, columnNames, List.of(), ForeignKey.Timing.NOT_DEFERRABLE);
     }
   }
+
+  /** EXCLUDE, with the operator {@code =} for each part of {@code key}. */
+  record Exclusion(
+      @Nullable String name,
+      Index.ExclusionMethod method,
+      IndexKey key,
+      List<String> includedNames,
+      ForeignKey.Timing timing)
+      implements TableConstraint {}
 
   /** {@code PRIMARY KEY | UNIQUE USING INDEX indexName}. */
   record UsingIndex(@Nullable String name, boolean isPrimaryKey, String indexName)

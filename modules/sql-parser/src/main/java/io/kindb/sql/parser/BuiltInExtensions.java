@@ -10,12 +10,12 @@ final class BuiltInExtensions {
   /** Returns the notice for CREATE EXTENSION, or null if {@code name} is not built in. */
   static @Nullable String findNotice(String name) {
     return switch (name) {
-      case "pg_stat_statements", "uuid-ossp", "pg_trgm", "btree_gin", "unaccent" ->
+      case "pg_stat_statements", "uuid-ossp", "pg_trgm", "btree_gin", "btree_gist", "unaccent" ->
           "extension \"" + name + "\" is built in, skipping";
       case "pgcrypto" -> "of extension \"pgcrypto\", only gen_random_uuid is available, skipping";
       case "hstore" ->
           "the type and the functions of extension \"hstore\" are not available, skipping";
-      case "btree_gist" -> "extension \"btree_gist\" has no effect without GiST indexes, skipping";
+
       default -> null;
     };
   }

@@ -7,6 +7,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRA
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DELETE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISTINCT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EXCLUDE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FOREIGN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FULL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
@@ -21,10 +22,12 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PRIMARY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.REFERENCES;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_action;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_all_op;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_cascade_restrict;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_changed_action;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constr_body;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constraint_common;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_column;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_parameters;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_with_period;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_without_overlaps;
@@ -37,21 +40,31 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALID;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHERE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TableConstraint.Check;
 import io.kindb.sql.ast.TableConstraint.PrimaryKey;
 import io.kindb.sql.ast.TableConstraint.References;
 import io.kindb.sql.ast.TableConstraint.Unique;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Converts PRIMARY KEY, UNIQUE, CHECK and foreign-key constraints, in table or column form. */
+/**
+ * Converts PRIMARY KEY, UNIQUE, EXCLUDE, CHECK and foreign-key constraints, in table or column
+ * form.
+ */
 final class ConstraintConverter {
   /** The clauses that follow a constraint's body. */
   private record Attributes(ForeignKey.Timing timing, boolean notValid) {}
@@ -129,6 +142,9 @@ final class ConstraintConverter {
     if (node.acceptTokens(FOREIGN, KEY) || node.peekToken() == REFERENCES) {
       return readForeignKey(node);
     }
+    if (node.acceptTokens(EXCLUDE)) {
+      return readExclusion(node);
+    }
     if (node.peekToken() != UNIQUE) {
       checkNotDeferrable(node, "on a PRIMARY KEY or CHECK constraint");
     }
@@ -144,6 +160,41 @@ final class ConstraintConverter {
     node.requireTokens(UNIQUE);
     readNullsDistinct(node);
     return readKey(node, false);
+  }
+
+  private TableConstraint readExclusion(SyntaxNode node) {
+    if (columnName != null) {
+      throw node.getFirstToken().createSyntaxError();
+    }
+    if (attributes.notValid()) {
+      throw node.createUnsupportedError("NOT VALID on an EXCLUDE constraint");
+    }
+    String method = node.acceptTokens(USING) ? node.readText() : "btree";
+    if (!method.matches("btree|gist|hash")) {
+      throw node.createUnsupportedError("an exclusion constraint with the access method " + method);
+    }
+    var parts = new ArrayList<Expression>();
+    while (node.peekRule() == RULE_index_column) {
+      parts.add(node.readNextRule(DdlConverter::convertIndexPart));
+      node.requireTokens(WITH);
+      if (!node.getNextToken().getText().equals("=")) {
+        throw node.createUnsupportedError("an exclusion constraint with another operator than =");
+      }
+      node.acceptRule(RULE_all_op);
+    }
+    if (method.equals("hash") && parts.size() > 1) {
+      throw node.createUnsupportedError("a hash index on several columns");
+    }
+    List<String> includedNames =
+        node.readRule(RULE_index_parameters, DdlConverter::readIncludedNames);
+    Expression predicate =
+        node.acceptTokens(WHERE) ? ExpressionConverter.readExpression(node) : null;
+    return new TableConstraint.Exclusion(
+        name,
+        Index.ExclusionMethod.valueOf(method.toUpperCase(Locale.ROOT)),
+        new IndexKey(List.copyOf(parts), predicate),
+        includedNames,
+        attributes.timing());
   }
 
   private void checkNotDeferrable(SyntaxNode node, String context) {

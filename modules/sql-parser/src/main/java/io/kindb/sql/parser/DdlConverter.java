@@ -219,7 +219,7 @@ final class DdlConverter {
         });
   }
 
-  private static Expression convertIndexPart(SyntaxNode node) {
+  static Expression convertIndexPart(SyntaxNode node) {
     Expression expression = ExpressionConverter.readExpression(node);
     if (node.peekRule() == RULE_schema_qualified_name
         && !CODE_POINT_OPERATOR_CLASSES.contains(NameConverter.readBuiltInName(node).toString())) {

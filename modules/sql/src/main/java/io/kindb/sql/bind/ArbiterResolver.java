@@ -43,6 +43,11 @@ record ArbiterResolver(TableSchema table, Scope scope) {
       if (index.isUnique()
           && index.getIndex().state() == ElementState.PUBLIC
           && isArbiter.test(index.getIndex())) {
+        if (index.getIndex().isExclusion() && !clause.assignments().isEmpty()) {
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+        }
         if (index.getIndex().isDeferrable()) {
           throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -94,12 +99,16 @@ record ArbiterResolver(TableSchema table, Scope scope) {
     if (key == null) {
       return index ->
           clause.constraintName() == null
-              || (index.isPlain() && index.name().equals(clause.constraintName()));
+              || ((index.isPlain() || index.isExclusion())
+                  && index.name().equals(clause.constraintName()));
     }
     var binder = new ClauseBinder(scope, CLAUSE);
     Set<BoundExpression> parts = bindParts(binder, key);
     var premises = new Premises(binder.bindConjuncts(key.predicate()));
     return index -> {
+      if (index.isExclusion()) {
+        return false;
+      }
       if (index.isPlain()) {
         return parts.equals(
             index.columnIds().stream()

@@ -18,7 +18,7 @@ public sealed interface CatalogConstraint {
 
   String getName();
 
-  /** A PRIMARY KEY or UNIQUE constraint. */
+  /** A PRIMARY KEY, UNIQUE or EXCLUDE constraint. */
   record OfKey(CatalogRelation.OfIndex key) implements CatalogConstraint {
     @Override
     public Table table() {
@@ -87,6 +87,10 @@ public sealed interface CatalogConstraint {
       case OfCheck _ -> ForeignKey.Timing.NOT_DEFERRABLE;
       case OfForeignKey foreignKey -> foreignKey.key().timing();
     };
+  }
+
+  default boolean isExclusion() {
+    return this instanceof OfKey key && key.key().index().isExclusion();
   }
 
   default boolean isValidated() {

@@ -9,6 +9,7 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TableConstraint.Check;
@@ -67,6 +68,7 @@ final class ConstraintCommands {
     switch (constraint) {
       case PrimaryKey key -> addPrimaryKey(key);
       case Unique key -> addUnique(key);
+      case TableConstraint.Exclusion key -> addExclusion(key);
       case Check check -> addCheck(check);
       case TableConstraint.UsingIndex key -> adoptIndex(key);
       case References references -> {
@@ -134,6 +136,34 @@ final class ConstraintCommands {
             .withIncludedColumns(
                 IndexCommands.resolveIncludedColumns(draft, getTable(), key.includedNames()))
             .withTiming(key.timing());
+    draft.editTable(tableId, table -> table.indexes.add(index));
+  }
+
+  /**
+   * With only the operator {@code =}, two rows conflict exactly if they would in a UNIQUE index.
+   */
+  private void addExclusion(TableConstraint.Exclusion constraint) {
+    draft.checkFeature(ClusterFeature.EXCLUSION_CONSTRAINTS, "an exclusion constraint");
+    IndexCommands.checkColumnCount(constraint.key().parts());
+    IndexExpressions definition =
+        new IndexDefinitions(draft, expressions, getTable())
+            .defineExpressions(constraint.key(), List.of());
+    var index =
+        new Index(
+                draft.allocateId(),
+                chooseName(
+                    constraint,
+                    IndexCommands.listKeyNames(constraint.key(), constraint.includedNames()),
+                    "excl"),
+                Index.Kind.UNIQUE,
+                IndexCommands.listColumnIds(definition),
+                true,
+                ElementState.PUBLIC,
+                IndexCommands.isPlain(definition) ? null : definition,
+                IndexCommands.resolveIncludedColumns(draft, getTable(), constraint.includedNames()),
+                null,
+                constraint.method())
+            .withTiming(constraint.timing());
     draft.editTable(tableId, table -> table.indexes.add(index));
   }
 
@@ -231,7 +261,10 @@ final class ConstraintCommands {
   }
 
   private String chooseName(TableConstraint constraint, List<String> columnNames, String label) {
-    boolean key = constraint instanceof PrimaryKey || constraint instanceof Unique;
+    boolean key =
+        constraint instanceof PrimaryKey
+            || constraint instanceof Unique
+            || constraint instanceof TableConstraint.Exclusion;
     String declaredName = constraint.name();
     if (declaredName != null) {
       claimName(draft, tableId, declaredName, key);

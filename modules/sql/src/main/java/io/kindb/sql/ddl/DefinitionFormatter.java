@@ -27,13 +27,13 @@ public final class DefinitionFormatter {
     String predicate = findPredicate(index);
     return "CREATE %sINDEX %s ON %s%s USING %s (%s)%s%s%s"
         .formatted(
-            index.kind() == Index.Kind.UNIQUE ? "UNIQUE " : "",
+            index.isDeclaredUnique() ? "UNIQUE " : "",
             quoteIdentifier(index.name()),
             pretty && relation.getNamespace().isPublic()
                 ? ""
                 : quoteIdentifier(relation.getNamespace().schemaName()) + ".",
             quoteIdentifier(relation.table().name()),
-            index.isInverted() ? "gin" : "btree",
+            index.getAccessMethod(),
             formatKey(relation),
             formatIncludedColumns(relation)
                 + (index.hasNullsNotDistinct() ? " NULLS NOT DISTINCT" : ""),
@@ -96,6 +96,8 @@ public final class DefinitionFormatter {
   public static String formatConstraint(CatalogConstraint constraint, boolean pretty) {
     String body =
         switch (constraint) {
+          case CatalogConstraint.OfKey key when key.isExclusion() ->
+              formatExclusion(key.key(), pretty);
           case CatalogConstraint.OfKey key ->
               formatColumns(key.table(), key.key().index().columnIds())
                   + formatIncludedColumns(key.key());
@@ -117,6 +119,7 @@ public final class DefinitionFormatter {
 
   public static String getConstraintKeyword(CatalogConstraint constraint) {
     return switch (constraint) {
+      case CatalogConstraint.OfKey key when key.isExclusion() -> "EXCLUDE";
       case CatalogConstraint.OfKey key -> key.key().isPrimaryKey() ? "PRIMARY KEY" : "UNIQUE";
       case CatalogConstraint.OfCheck _ -> "CHECK";
       case CatalogConstraint.OfForeignKey _ -> "FOREIGN KEY";
@@ -130,6 +133,18 @@ public final class DefinitionFormatter {
   /** A condition is boolean, so its text starts with a parenthesis only if that encloses it all. */
   public static String formatCondition(String text, boolean pretty) {
     return pretty && text.startsWith("(") && text.endsWith(")") ? text : "(" + text + ")";
+  }
+
+  private static String formatExclusion(CatalogRelation.OfIndex relation, boolean pretty) {
+    String predicate = findPredicate(relation.index());
+    return "USING %s (%s)%s%s"
+        .formatted(
+            relation.index().getAccessMethod(),
+            listKeyParts(relation).stream()
+                .map(part -> part + " WITH =")
+                .collect(Collectors.joining(", ")),
+            formatIncludedColumns(relation),
+            predicate == null ? "" : " WHERE " + formatCondition(predicate, pretty));
   }
 
   private static String formatIncludedColumns(CatalogRelation.OfIndex relation) {

@@ -5,6 +5,7 @@ import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -97,6 +98,15 @@ final class DropCommands {
     for (Column generated : GeneratedColumns.listReaders(table, column.id())) {
       dependents.add(new Dependent(describeColumn(new TableColumn(table, generated)), description));
       removeColumn(tableId, generated);
+    }
+    for (Index index : table.indexes()) {
+      // As in PostgreSQL, a constraint is owned by its key columns, and only depends on the others.
+      if (index.isExclusion()
+          && index.columnIds().contains(column.id())
+          && !index.listKeyColumnIds().contains(column.id())
+          && !index.includedColumnIds().contains(column.id())) {
+        dependents.add(new Dependent(describeConstraint(index.name(), table), description));
+      }
     }
     draft.removeForeignKeys(
         key -> key.childTableId() == tableId && key.childColumnIds().contains(column.id()));

@@ -108,7 +108,7 @@ final class ForeignKeyBinder {
         .map(CatalogRelation.OfIndex::index)
         .filter(
             index ->
-                index.kind() == Index.Kind.UNIQUE
+                index.isDeclaredUnique()
                     && index.isPlain()
                     && index.columnIds().size() == columnIds.size()
                     && index.columnIds().containsAll(columnIds))

@@ -9,6 +9,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.IndexKey;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -42,41 +43,50 @@ final class IndexCommands {
             .defineExpressions(command.key(), command.ginClasses())
             .withNullsNotDistinct(command.nullsNotDistinct());
     List<Integer> includedIds = resolveIncludedColumns(draft, table, command.includedNames());
-    boolean plain =
-        definition.listComputedTexts().isEmpty()
-            && !definition.isInverted()
-            && !command.nullsNotDistinct();
-    List<Integer> columnIds =
-        plain
-            ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList()
-            : definition.columns().stream().map(Column::id).toList();
+
     String name =
         command.name() != null
             ? command.name()
             : ObjectNames.chooseRelationName(
-                draft,
-                table,
-                ObjectNames.deriveKeyNames(
-                    Stream.<Expression>concat(
-                            command.key().parts().stream(),
-                            command.includedNames().stream()
-                                .map(included -> new Expression.ColumnReference(null, included)))
-                        .toList()),
-                "idx");
+                draft, table, listKeyNames(command.key(), command.includedNames()), "idx");
     if (draft.claimRelationName(table.namespace(), name, command.ifNotExists())) {
       var index =
           new Index(
               draft.allocateId(),
               name,
               kind,
-              columnIds,
+              listColumnIds(definition),
               false,
               ElementState.PUBLIC,
-              plain ? null : definition,
+              isPlain(definition) ? null : definition,
               includedIds,
+              null,
               null);
       draft.editTable(table.id(), builder -> builder.indexes.add(index));
     }
+  }
+
+  static boolean isPlain(IndexExpressions definition) {
+    return definition.listComputedTexts().isEmpty()
+        && !definition.isInverted()
+        && !definition.nullsNotDistinct();
+  }
+
+  /** See {@link Index#columnIds}. */
+  static List<Integer> listColumnIds(IndexExpressions definition) {
+    return isPlain(definition)
+        ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList()
+        : definition.columns().stream().map(Column::id).toList();
+  }
+
+  /** Returns the parts of an index's default name. */
+  static List<String> listKeyNames(IndexKey key, List<String> includedNames) {
+    return ObjectNames.deriveKeyNames(
+        Stream.<Expression>concat(
+                key.parts().stream(),
+                includedNames.stream()
+                    .map(included -> new Expression.ColumnReference(null, included)))
+            .toList());
   }
 
   static List<Integer> resolveIncludedColumns(CatalogDraft draft, Table table, List<String> names) {

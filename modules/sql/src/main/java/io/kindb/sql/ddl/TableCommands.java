@@ -233,7 +233,7 @@ final class TableCommands {
     return switch (constraint) {
       case Check _ -> Pass.ADD_CHECK;
       case PrimaryKey _ -> Pass.ADD_PRIMARY_KEY;
-      case Unique _ -> Pass.ADD_UNIQUE;
+      case Unique _, TableConstraint.Exclusion _ -> Pass.ADD_UNIQUE;
       case TableConstraint.UsingIndex key ->
           key.isPrimaryKey() ? Pass.ADD_PRIMARY_KEY : Pass.ADD_UNIQUE;
       case References _ -> Pass.ADD_FOREIGN_KEY;

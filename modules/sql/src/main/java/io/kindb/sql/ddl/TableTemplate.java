@@ -171,10 +171,15 @@ record TableTemplate(CatalogDraft draft, LikeClause clause, Table source) {
   }
 
   private static TableConstraint qualifyCasts(TableConstraint constraint) {
-    return constraint instanceof TableConstraint.Check check
-        ? new TableConstraint.Check(
-            check.name(), UserTypes.qualifyStoredCasts(check.condition()), check.notValid())
-        : constraint;
+    return switch (constraint) {
+      case TableConstraint.Check check ->
+          new TableConstraint.Check(
+              check.name(), UserTypes.qualifyStoredCasts(check.condition()), check.notValid());
+      case TableConstraint.Exclusion key ->
+          new TableConstraint.Exclusion(
+              key.name(), key.method(), qualifyCasts(key.key()), key.includedNames(), key.timing());
+      default -> constraint;
+    };
   }
 
   private static IndexKey qualifyCasts(IndexKey key) {

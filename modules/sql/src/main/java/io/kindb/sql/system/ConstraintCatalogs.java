@@ -13,7 +13,6 @@ import static io.kindb.sql.type.SqlType.TEXT;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.sql.ddl.CatalogConstraint;
@@ -43,7 +42,7 @@ final class ConstraintCatalogs {
 
   static List<Integer> listColumnIds(CatalogConstraint constraint) {
     return switch (constraint) {
-      case OfKey key -> key.key().index().columnIds();
+      case OfKey key -> key.key().index().listKeyColumnIds();
       case OfCheck check -> check.check().columnIds();
       case OfForeignKey foreignKey -> foreignKey.key().childColumnIds();
     };
@@ -59,10 +58,11 @@ final class ConstraintCatalogs {
             index ->
                 index.index().listKeyColumnIds().size() + index.index().includedColumnIds().size())
         .addColumn("indnkeyatts", SMALLINT, index -> index.index().listKeyColumnIds().size())
-        .addColumn("indisunique", BOOLEAN, index -> index.index().kind() == Index.Kind.UNIQUE)
+        .addColumn("indisunique", BOOLEAN, index -> index.index().isDeclaredUnique())
         .addColumn("indnullsnotdistinct", BOOLEAN, index -> index.index().hasNullsNotDistinct())
         .addColumn("indisprimary", BOOLEAN, OfIndex::isPrimaryKey)
-        .addConstants(BOOLEAN, false, "indisexclusion", "indisclustered", "indisreplident")
+        .addColumn("indisexclusion", BOOLEAN, index -> index.index().isExclusion())
+        .addConstants(BOOLEAN, false, "indisclustered", "indisreplident")
         .addColumn("indimmediate", BOOLEAN, index -> !index.index().isDeferrable())
         .addConstants(BOOLEAN, true, "indisvalid", "indisready", "indislive")
         .addColumn(
@@ -174,7 +174,7 @@ final class ConstraintCatalogs {
 
   private static String getTypeCode(CatalogConstraint constraint) {
     return switch (constraint) {
-      case OfKey(OfIndex key) -> key.isPrimaryKey() ? "p" : "u";
+      case OfKey(OfIndex key) -> key.isPrimaryKey() ? "p" : key.index().isExclusion() ? "x" : "u";
       case OfCheck _ -> "c";
       case OfForeignKey _ -> "f";
     };

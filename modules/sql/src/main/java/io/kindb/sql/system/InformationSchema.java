@@ -170,7 +170,7 @@ final class InformationSchema {
   private static RelationDefinition<?> defineTableConstraints() {
     var view =
         addUserObjectName(
-            defineView("table_constraints", CatalogConstraint::streamConstraints),
+            defineView("table_constraints", InformationSchema::streamStandardConstraints),
             "constraint",
             constraint -> constraint.table().namespace(),
             CatalogConstraint::getName);
@@ -238,8 +238,7 @@ final class InformationSchema {
       String name, Function<CatalogConstraint, Stream<ColumnUsage>> usages) {
     var view =
         addUserObjectName(
-            defineView(
-                name, catalog -> CatalogConstraint.streamConstraints(catalog).flatMap(usages)),
+            defineView(name, catalog -> streamStandardConstraints(catalog).flatMap(usages)),
             "constraint",
             usage -> usage.constraint().table().namespace(),
             usage -> usage.constraint().getName());
@@ -289,6 +288,11 @@ final class InformationSchema {
     return CatalogConstraint.streamConstraints(catalog)
         .filter(OfForeignKey.class::isInstance)
         .map(OfForeignKey.class::cast);
+  }
+
+  private static Stream<CatalogConstraint> streamStandardConstraints(Catalog catalog) {
+    return CatalogConstraint.streamConstraints(catalog)
+        .filter(constraint -> !constraint.isExclusion());
   }
 
   private static Stream<ColumnUsage> streamOwnColumns(CatalogConstraint constraint) {

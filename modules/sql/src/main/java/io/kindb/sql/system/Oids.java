@@ -20,6 +20,8 @@ final class Oids {
   static final long ROLE = 10;
   static final long HEAP_ACCESS_METHOD = 2;
   static final long BTREE_ACCESS_METHOD = 403;
+  static final long HASH_ACCESS_METHOD = 405;
+  static final long GIST_ACCESS_METHOD = 783;
   static final long GIN_ACCESS_METHOD = 2742;
   static final long DEFAULT_COLLATION = 100;
   static final long DEFAULT_TABLESPACE = 1663;

@@ -234,7 +234,12 @@ final class RelationCatalogs {
 
   private static long getAccessMethod(RelationEntry entry) {
     if (entry.userRelation() instanceof CatalogRelation.OfIndex index) {
-      return index.index().isInverted() ? Oids.GIN_ACCESS_METHOD : Oids.BTREE_ACCESS_METHOD;
+      return switch (index.index().getAccessMethod()) {
+        case "gin" -> Oids.GIN_ACCESS_METHOD;
+        case "gist" -> Oids.GIST_ACCESS_METHOD;
+        case "hash" -> Oids.HASH_ACCESS_METHOD;
+        default -> Oids.BTREE_ACCESS_METHOD;
+      };
     }
     return entry.isTable() ? Oids.HEAP_ACCESS_METHOD : 0;
   }

@@ -52,6 +52,8 @@ final class ServerCatalogs {
             "amname",
             new NamedObject(Oids.HEAP_ACCESS_METHOD, "heap"),
             new NamedObject(Oids.BTREE_ACCESS_METHOD, "btree"),
+            new NamedObject(Oids.HASH_ACCESS_METHOD, "hash"),
+            new NamedObject(Oids.GIST_ACCESS_METHOD, "gist"),
             new NamedObject(Oids.GIN_ACCESS_METHOD, "gin"))
         .addColumn(
             "amtype", INTERNAL_CHAR, method -> method.oid() == Oids.HEAP_ACCESS_METHOD ? "t" : "i");

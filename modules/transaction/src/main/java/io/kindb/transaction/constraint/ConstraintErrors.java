@@ -46,6 +46,14 @@ public final class ConstraintErrors {
     RowErrors errors = createRowErrors(table, row.values());
     String key =
         index == null ? errors.formatKey(table.primaryKeyColumnIds()) : errors.formatKey(index);
+    if (index != null && index.getIndex().isExclusion()) {
+      return create(
+          SqlState.EXCLUSION_VIOLATION,
+          "conflicting key value violates exclusion constraint \"%s\"".formatted(name),
+          "Key %s conflicts with existing key %s.".formatted(key, key),
+          table,
+          name);
+    }
     return create(
         SqlState.UNIQUE_VIOLATION,
         "duplicate key value violates unique constraint \"%s\"".formatted(name),

@@ -52,7 +52,7 @@ public final class PendingConstraints {
                   column ->
                       column.name().equals(columnName) && column.notNull() && column.mayHoldNull());
       case CHECK_VIOLATION -> isPendingCheck(table, name);
-      case UNIQUE_VIOLATION -> isPendingIndex(table, name);
+      case UNIQUE_VIOLATION, EXCLUSION_VIOLATION -> isPendingIndex(table, name);
       case FOREIGN_KEY_VIOLATION ->
           table.getParentEdges().stream()
               .map(Edge::getForeignKey)

@@ -343,7 +343,8 @@ final class StatementNesting implements NestedStatements {
   private boolean isQueuedViolation(RuntimeException failure) {
     return failure instanceof StatementFailure own
         && (own.error.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION
-            || (own.error.getSqlState() == SqlState.UNIQUE_VIOLATION
+            || ((own.error.getSqlState() == SqlState.UNIQUE_VIOLATION
+                    || own.error.getSqlState() == SqlState.EXCLUSION_VIOLATION)
                 && attempt.schema.getTables().stream()
                     .flatMap(table -> table.getTable().indexes().stream())
                     .filter(Index::isDeferrable)

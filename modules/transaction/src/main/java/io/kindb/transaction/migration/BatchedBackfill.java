@@ -237,7 +237,11 @@ final class BatchedBackfill implements ColumnBackfill {
               ? Promise.of(batch)
               : awaitParentCascades(batch).then(_ -> commitBatch(batch, true));
       // The published CHECK may compute in a type that the block has widened.
-      case NUMERIC_VALUE_OUT_OF_RANGE, NOT_NULL_VIOLATION, CHECK_VIOLATION, UNIQUE_VIOLATION ->
+      case NUMERIC_VALUE_OUT_OF_RANGE,
+          NOT_NULL_VIOLATION,
+          CHECK_VIOLATION,
+          UNIQUE_VIOLATION,
+          EXCLUSION_VIOLATION ->
           Promise.of(batch);
       default -> Promise.failed(failure);
     };
