@@ -63,5 +63,24 @@ One node with `--memory 6G` on three CPUs of a busy machine. One DELETE cascades
 | Highest live heap of full collections every 1.5 s, MB | 351, 351, 351 | 364, 362, 335 |
 
 The first version took 12.2 s against 11.1 s in a single disturbed run. It passed the cascaded deletes through the checks of early writes, although their rows were locked and they take no key.
-The extra heap was the list of all writes and the hashes of the finished `ExpansionCounter`. Both are now released.
+The extra heap was the list of all writes and the hashes of the finished `ExpansionCounter`. Both are now released, and one further run had 349 MB.
 
+
+## The comparison with PostgreSQL 15
+
+`RandomTriggerTest` with 4,200 seeds from 10,000 on. A case is one committed transaction, whose results, tables and log of firings are compared. Partial indexes make PostgreSQL visit rows in key order.
+
+| Result | Cases |
+|---|--:|
+| The same results and rows | 77,101 |
+| The same SQLSTATE | 27,518 |
+| 0A000, in a schema whose trigger can prevent an action | 278 |
+| PostgreSQL's check overtakes an action and gives 23503, by the third rule above | 63 |
+| Another of the statement's data errors | 17 |
+| A tie in the generator's `ORDER BY`, since corrected | 1 |
+
+In 660 of those seeds, PostgreSQL had stored an orphan or failed in each of the 36 refused cases, and all 13 overtaking checks were on self-references. The other cases of these classes were not inspected.
+The generator omits blocking references beside actions, shifted keys, COPY and TRUNCATE. The first two are compared with KinDB without triggers instead: 35,000 cases had no other difference than seven choices among data errors.
+
+**Wrong guesses.** I expected many differences, but after the third rule the generator found none in the product. An independent model tester found [one](../bugs/stable-trigger-of-an-action-saw-the-deleted-parent.md) that it could not generate.
+A first long run hung in PostgreSQL, since a trigger that changes keys can make a cycle of actions endless. The test now skips a case that takes PostgreSQL 3 s.

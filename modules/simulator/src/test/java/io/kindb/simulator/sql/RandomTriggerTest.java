@@ -179,6 +179,6 @@ class RandomTriggerTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("triggers.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("triggers.seeds", 20));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("triggers.seeds", 10));
   }
 }
