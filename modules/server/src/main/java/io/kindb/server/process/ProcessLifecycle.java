@@ -20,6 +20,8 @@ final class ProcessLifecycle {
   private static final int FATAL_ERROR_EXIT_STATUS = 70;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 25;
 
+  private final ImmediateExit immediateExit = new ImmediateExit();
+
   private final QueuedOutputStream log = new QueuedOutputStream(System.err);
   private final CompletableFuture<Unit> shutdownRequest = new CompletableFuture<>();
   private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
@@ -65,7 +67,7 @@ final class ProcessLifecycle {
       lastAction.run();
     } finally {
       log.drain();
-      Runtime.getRuntime().halt(FATAL_ERROR_EXIT_STATUS);
+      immediateExit.exitProcess(FATAL_ERROR_EXIT_STATUS);
     }
   }
 
@@ -75,11 +77,13 @@ final class ProcessLifecycle {
       return;
     }
     shutdownRequest.complete(Unit.VALUE);
-    Runtime.getRuntime()
-        .halt(
-            exitStatus
-                .completeOnTimeout(
-                    FATAL_ERROR_EXIT_STATUS, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join());
+    int status =
+        exitStatus
+            .completeOnTimeout(FATAL_ERROR_EXIT_STATUS, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .join();
+    if (status != 0) {
+      immediateExit.exitProcess(status);
+    }
+    Runtime.getRuntime().halt(status);
   }
 }
