@@ -74,3 +74,32 @@ I had expected the last two to win, since they need almost no hand-off. But subm
 
 - I took the filters' probe count for a constant. RocksDB derives it from each filter's rounded size. The reader declined those filters, and only a test that counts its fallbacks noticed.
 - The preloader filled three quarters of the tier with cold rows, after which a row needs two reads to enter. It now runs only if the partitions' files are smaller than the tier.
+- The larger heap left the 400 MB nodes of the warm-up a negative size for their storage, so restarted nodes did not warm up. I had run only the storage's tests.
+- RocksDB's Java listener [kept a halting node from exiting](../bugs/halting-node-never-exited.md).
+
+## Three copies, and the limit
+
+`scripts/compare-with-postgres --dense` on 12 quiet CPUs; [the manual](../../docs/performance.md#data-beyond-memory) has the rates. The shares are from 6 s of one node's profile. A request made about 1.5 misses of the tier and 2.5 hits.
+
+| Share of the CPU time, % | Page cache, 162 µs | Cold, 220 µs |
+|---|--:|--:|
+| The tier: lookups, inserts and evictions | 7 | 6 |
+| Direct reads, with the kernel's share | 7 | 15 |
+| RocksDB's reads of recently written prefixes | 3 | 3 |
+| Waking and parking workers | 1 | 9 |
+| Flushes and compactions | 1 | 3 |
+| All else: sockets, SQL, transactions, the log | 81 | 64 |
+| Requests/s | 70,000 | 52,000 |
+| The limit | 89,000 | 78,000 |
+
+The limit is 12 CPUs divided by the 129 µs of a request on data in memory, plus 3.4 µs of `preadv2` for each miss, and when cold 25 µs for each of 0.8 reads from the disk.
+Twice PostgreSQL's rate from the page cache is 104,000, above that limit. So storage cannot reach the goal: the request itself has to get cheaper.
+
+Compactions come in bursts, and the sample had almost none. On one node they took 6 to 12%, and some of them run during the peer's block. A second run, with three blocks and their CPU time, exceeded its time limit and left no result.
+
+| Next | At most |
+|---|---|
+| Keep a partition's unflushed index entries in a form that a scan can merge | 3%, and the block cache |
+| Fewer sorted runs: the filters take 3 of a read's 8 µs | 2% |
+| Prefix compression and fuller pages in the tier | Half as many rows again, which this skew turns into an estimated 15% fewer misses |
+| A file system without `RWF_NOWAIT` | Not measured. Every read then goes to a worker, which reads its batch serially |
