@@ -80,7 +80,7 @@ record ReadValidator(ReadSender sender, ReadWindow window, ReadTime.Snapshot tim
   }
 
   /** The end of a page of all partitions depends on the event loops' state, and so may differ. */
-  private static boolean coversRead(ReadSet.PageRead read, PartitionResponse.Page page) {
+  static boolean coversRead(ReadSet.PageRead read, PartitionResponse.Page page) {
     Comparator<byte[]> order = read.range().getScanOrder();
     byte[] lastKey = read.lastKey();
     if (page.hasMore() && (lastKey == null || order.compare(page.keys().getLast(), lastKey) < 0)) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,35 @@ class BusyParentListTest {
         assertThat(simulation.getNowMillis() - startMillis).isLessThan(3 * PAUSE_MILLIS);
       }
     }
+  }
+
+  /** The close would reach the first leader, which has delayed no commit of the later keys. */
+  @Test
+  void barrierIsRepeatedIfAnotherLeaderAnswersItsSecondOpening() {
+    startWriters(2, 4);
+    var openings = new HashSet<List<Object>>();
+    var laterTimeoutsMillis = new ArrayList<Long>();
+    boolean[] isAnswered = {false};
+    simulation.setCallOverride(
+        request -> {
+          if (request
+              instanceof
+              PartitionRequest.Envelope(int id, PartitionRequest.OpenRanges opening, _)) {
+            if (isAnswered[0]) {
+              laterTimeoutsMillis.add(opening.timeoutMillis());
+            } else if (!openings.add(List.of(id, opening.id()))) {
+              isAnswered[0] = true;
+              return new PartitionResponse.RangesOpened(/* token= */ 1, new int[0], List.of());
+            }
+          }
+          return null;
+        });
+
+    for (int count = 0; count < LIST_COUNT && !isAnswered[0]; count++) {
+      listComments();
+    }
+
+    assertThat(laterTimeoutsMillis).contains(1_000L);
   }
 
   private static boolean opensRanges(Object request) {
