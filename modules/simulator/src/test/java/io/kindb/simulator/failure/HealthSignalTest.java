@@ -178,7 +178,8 @@ class HealthSignalTest {
         .allMatch(node -> node.problems().isEmpty() && node.leaderCount() < 130);
     assertThat(listReadyIndexes()).hasSize(NODE_COUNT);
     SimulatedConnection connection = cluster.connect(0);
-    connection.query("SELECT count(*) FROM tasks");
+    // A write of each partition refreshes the routes that still name the distant node.
+    connection.query("INSERT INTO tasks SELECT generate_series(100, 5000)");
     for (int id = 0; id < 100; id++) {
       long startMillis = simulation.getNowMillis();
       connection.query("INSERT INTO tasks VALUES (%d)".formatted(id));

@@ -1,5 +1,6 @@
 package io.kindb.simulator.sql;
 
+import io.kindb.partition.protocol.LoopScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.simulator.runtime.Simulation;
@@ -16,6 +17,8 @@ final class ReadCounter {
             readCount += batch.rowReads().size();
           } else if (request instanceof PartitionRequest.Envelope envelope) {
             countRequest(envelope.request());
+          } else if (request instanceof LoopScan scan) {
+            countRequest(scan.scan());
           }
         });
   }
