@@ -42,8 +42,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- A simulated cluster uses one thread, so one test class runs for every eight cores. -->
-          <forkCount>0.125C</forkCount>
+          <!-- A simulated cluster uses one thread, so one test class runs for every four cores. -->
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
     </plugins>
