@@ -309,7 +309,8 @@ class ImportTest {
         INSERT INTO hosts VALUES (1, '192.0.2.1', 3, '{a}')""");
     assertFailure(
         startImport(),
-        "7 problems",
+        "8 problems",
+        "COMMENT ON index public.hosts_tags",
         "type cidr",
         "hosts_tags",
         "public.keyless cannot be followed",

@@ -52,8 +52,7 @@ final class SchemaCreator {
     }
     createForTables(schema.triggers());
     for (String sql : schema.comments()) {
-      // It fails if its object was omitted, which is listed already.
-      var _ = tryStatement(sql);
+      createObject(sql);
     }
   }
 
