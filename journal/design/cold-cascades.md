@@ -94,3 +94,21 @@ The first run of 101 s shared its CPUs with a compiler for a while, and the last
 **The scenario with the join still misses 60 s, and I did not find out why it takes twice as long as the row above it.** I suspected the polls, and then the window; neither is it. In 30 s of such a run the nodes used 3.4 of the four CPUs:
 20% for the compiler, 13% for compactions, 9% for the snapshots, and only 14% for all loads and the evaluation of steps. Nodes also reported slow reads in turn, which moves their leaderships and cancels their loads.
 The next suspects are that, and the rule that a peer is stalled after 500 ms, which a cold batch can exceed. Where the CPUs are the limit, a prefetch saves nothing, so I did not build one.
+
+## Joins and cascades on four saturated CPUs
+
+These runs of `scripts/measure-operations cold` stood in the manual until the [direct reads](direct-table-reads.md).
+
+The final code of [the joins](join-rate.md) was timed only on four CPUs of a busy machine. There a join of 840 MB, under 500 requests/s, copied 15.5 and 16.0 MB/s, against 10.5 and 11.5 without the changes.
+Two concurrent cascades were bound by those CPUs, and took 44 s in one run and 108 to 119 s while the machine was busier.
+
+A tenth of the data was also measured only on those four CPUs, which were saturated. Each row is one run of the final code, and no answer was wrong.
+
+| `--rows 2340000` | Join, MB/s | p99: steady; in the join, ms | Cascades, s |
+|---|--:|--:|--:|
+| Three loops, 1,000 requests/s | 19 | 33; 3,899 | |
+| One loop, 500 requests/s | 12 | 42; 287 | |
+| The same with three giant deletes | 6 | 26; 45,089 | 68; 74; 28 |
+| Those beside two simulations on these CPUs | 4 | 55; 67,633 | 112; 130; 39 |
+
+In the last two rows the mix fell to about 300 requests/s, so its latency is mostly the generator's queue. No earlier build was timed in this way.
