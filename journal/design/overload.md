@@ -52,3 +52,6 @@ So the queue must also be moving: each of the last two periods needs enough late
 | The leader refuses reads above a delay | It would cap the read delay, whose growth makes a slow node pass on leaderships |
 | The read delays in the nodes' heartbeats | A gateway without data gets none |
 | The statements' own latency | A queue for one row lock looks the same, and would block unrelated statements |
+
+One real cold node with 8 million rows and 2 GB, on three busy CPUs, served 14,500 and 16,600 requests/s to 512 connections. With 10,000 connections and 70,000 offered it served 14,400 and 9,800.
+The generator's threads overloaded the whole machine in those trials, so the goal of 90% is not established.
