@@ -11,6 +11,8 @@ Each barrier also delayed the commits of all tables. [Loop scans](../../docs/int
 | **A barrier that names its tables** | Chosen for statements without functions. A delete counts for every table that its cascade can reach |
 | Tables of a REPEATABLE READ block, added as it reads them | Not built. The instant has passed by then, so a later table's writes were not ordered |
 
+[The figures](../../docs/performance.md#snapshots) compare it with 0.5.0. The debt of global barriers now hardly matters in `BarrierShareTest`: without it, the writer's rate is at most 0.05 lower. It may be removable.
+
 ## The busiest value
 
 Splitting one value over several partitions was not built: every list and every cascade of that value would need all of them, and the reverse index's partition is where a parent's delete is ordered against new references.

@@ -21,4 +21,4 @@ A model that tested the change found two holes by reading: a second opening in o
 | 20 | 241; 748 | 145; 341 |
 | 100 | 746; 1,237 | 124; 317 |
 
-At 100 a second the writes' median fell from 55 ms to 34.
+At 100 a second the writes' median fell from 55 ms to 34. On [real processes](../../docs/performance.md#snapshots) the lists of a busy parent became 2.5 times as fast, but reached only 9% to 34% of PostgreSQL's rate. The goal was half.
