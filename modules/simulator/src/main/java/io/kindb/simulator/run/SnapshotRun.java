@@ -73,7 +73,7 @@ final class SnapshotRun {
   }
 
   private void runClients() {
-    var workload = new SnapshotWorkload(choices, statistics, /* isIntense= */ true);
+    var workload = new SnapshotWorkload(choices, statistics);
     workload.setQueryListener(client -> tryStepClock(client.getNodeIndex()));
     workload.createTables(cluster.connect(0));
     startFaults();

@@ -48,7 +48,6 @@ final class SnapshotWorkload implements Workload {
 
   private final Choices choices;
   private final RunStatistics statistics;
-  private final boolean isIntense;
   private final int limit;
   private final int topicCount;
 
@@ -65,11 +64,9 @@ final class SnapshotWorkload implements Workload {
   private long time;
   private long lastId;
 
-  /** With {@code isIntense}, the clients hardly pause, so that most queries meet a write. */
-  SnapshotWorkload(Choices choices, RunStatistics statistics, boolean isIntense) {
+  SnapshotWorkload(Choices choices, RunStatistics statistics) {
     this.choices = choices;
     this.statistics = statistics;
-    this.isIntense = isIntense;
     limit = choices.drawNumber(2, 4, 8);
     topicCount = choices.drawNumber(1, 2);
     updatePercent = choices.drawNumber(0, 50, 90);
@@ -103,15 +100,12 @@ final class SnapshotWorkload implements Workload {
             .formatted(FIRST_AUTHOR_ID, FIRST_AUTHOR_ID + AUTHOR_COUNT, COUNTER_COUNT));
   }
 
+  /** The clients hardly pause, so that most queries meet a write. */
   @Override
   public List<ClientRole> listClientRoles() {
     return List.of(
-        new ClientRole(
-            choices.drawNumber(1, 2, 4),
-            isIntense ? choices.drawNumber(1, 10, 50) : 200,
-            this::runWrite),
-        new ClientRole(
-            isIntense ? choices.drawNumber(1, 1, 4) : 1, isIntense ? 10 : 400, this::runQuery));
+        new ClientRole(choices.drawNumber(1, 2, 4), choices.drawNumber(1, 10, 50), this::runWrite),
+        new ClientRole(choices.drawNumber(1, 1, 4), 10, this::runQuery));
   }
 
   /** After an unknown outcome or an incomplete cascade, the client continues with new rows. */
