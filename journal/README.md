@@ -12,8 +12,10 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An audit under traffic](design/audit-at-scale.md)
 - [Repeating an online backfill under a late lock](design/backfill-repetition.md)
 - [The timestamps of a backfill's trigger](design/backfill-timestamps.md)
+- [A backfill in a block locks its table](design/backfill-under-a-lock.md)
 - [Backfill: stale entries, and yielding to clients](design/backfill.md)
 - [DDL beside a long backfill](design/background-jobs.md)
+- [Pacing background work by the clients' delay](design/background-pacing.md)
 - [One scheduler, one kind of window, and admission for large cascades](design/background-scheduler.md)
 - [One window for all peers](design/background-window.md)
 - [Checking and measuring backups](design/backup-checks.md)
@@ -31,6 +33,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Congestion collapse in a giant cascade](design/cascade-congestion.md)
 - [Schema changes beside running cascades](design/cascade-drain.md)
 - [What a cascaded row costs, and who waits for it](design/cascade-throughput.md)
+- [Lookups in the system catalog](design/catalog-lookups.md)
 - [Catch-up and repair under load](design/catch-up.md)
 - [The change log, and backup on top of it](design/change-log.md)
 - [Moving socket writes and memtable inserts off the event loops](design/client-sender.md)
@@ -38,7 +41,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Cascades on cold data, and with many index entries](design/cold-cascades.md)
 - [What workers do after a restart of all nodes](design/cold-restart.md)
 - [Cascades within one partition](design/colocated-cascades.md)
+- [Stored comments](design/comments.md)
 - [The memory of a commit is admitted at its leader](design/commit-memory.md)
+- [Fewer messages for a commit](design/commit-messages.md)
 - [Partial and expression indexes](design/computed-indexes.md)
 - [Rounds under a row lock](design/contended-transactions.md)
 - [Costs and statistics](design/cost-model.md)
@@ -50,11 +55,15 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Detached tombstones](design/detached-tombstones.md)
 - [Showing an operator what is slow](design/diagnosis.md)
 - [Excusing differences from PostgreSQL](design/differential-testing.md)
+- [Direct links, and pacing above a fixed tolerance](design/direct-links.md)
+- [Reading table files without RocksDB](design/direct-table-reads.md)
 - [Reads from the disk](design/disk-reads.md)
 - [Disk reservations](design/disk-reservations.md)
 - [Dumping a cluster during a cascade](design/dump.md)
 - [Figures of releases 0.1.0 to 0.4.0](design/earlier-release-figures.md)
+- [Confirming reads by echoes](design/echoes.md)
 - [Enums](design/enums.md)
+- [Exclusion constraints with `=`](design/exclusion-constraints.md)
 - [Expressions: binding, evaluation and agreement with PostgreSQL](design/expressions.md)
 - [Operations performance in release 0.1.0](design/first-release-operations.md)
 - [Performance in release 0.1.0](design/first-release-performance.md)
@@ -65,8 +74,10 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Nearly full disks](design/full-disks.md)
 - [Functions, triggers and DO](design/functions-and-triggers.md)
 - [Constraint checks as commit conditions](design/gateway-checks.md)
+- [Gateways: SQL nodes without a store](design/gateways.md)
 - [Gray failures](design/gray-failures.md)
 - [Collections that grow with client input or with time](design/growing-collections.md)
+- [Plans for optional filters, and orders below groups and subqueries](design/guarded-plans.md)
 - [A handler's exception is not a network fault](design/handler-failures.md)
 - [TLS handshake storms](design/handshake-storms.md)
 - [One health signal](design/health-signal.md)
@@ -87,10 +98,13 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Long expression evaluations](design/long-evaluations.md)
 - [Long joins and sums in a large cluster](design/long-joins.md)
 - [Long reads yield to short statements](design/long-read-isolation.md)
+- [Reads of all partitions without work for each](design/loop-scans.md)
+- [A table that has lost a schema change is refused, not repaired](design/lost-schema-changes-are-refused.md)
 - [A tree of memory accounts, and a governor of the real heap](design/memory-accounts.md)
 - [Checks of the memory and disk limits](design/memory-and-disk-checks.md)
 - [One memory budget for each node](design/memory-budget.md)
 - [The memory tier](design/memory-tier.md)
+- [The bounds of fewer hops and messages, on 48 and 192 machines](design/message-bounds.md)
 - [One allowlist decides what a migration locks](design/migration-allowlist.md)
 - [What the migration interleaving test finds in release 0.2.0](design/migration-interleaving-test.md)
 - [One online backfill, and a table lock for everything else](design/migration-table-locks.md)
@@ -98,6 +112,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [What an operator can see](design/monitoring.md)
 - [Databases and schemas](design/namespaces.md)
 - [A node in 512 MB](design/node-memory.md)
+- [Gates for one release only](design/one-release-of-gates.md)
 - [Rewrites that accept writes](design/online-rewrites.md)
 - [Measuring moves, schema changes and failover](design/operations-measurement.md)
 - [Ordered indexes](design/ordered-indexes.md)
@@ -117,8 +132,10 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Checking each promise against recorded clients](design/promise-check.md)
 - [Public schemas](design/public-schemas.md)
 - [Query rewrites](design/query-rewrites.md)
+- [One queue for triggers and foreign keys](design/queue-of-trigger-events.md)
 - [Raft without heartbeats](design/raft-quiescence.md)
 - [Random writes, with and without shortcuts](design/random-writes.md)
+- [Barriers on key ranges](design/range-barriers.md)
 - [The read path](design/read-path.md)
 - [Rounds of reads and lists](design/read-rounds.md)
 - [Recorded histories](design/recorded-histories.md)
@@ -145,6 +162,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Barriers that snapshots share](design/shared-barriers.md)
 - [The simulated runtime](design/simulated-runtime.md)
 - [The whole-cluster simulation](design/simulation.md)
+- [The small features that stopped applications](design/small-application-features.md)
 - [Snapshots as files](design/snapshot-files.md)
 - [Snapshots across a leadership transfer](design/snapshot-handover.md)
 - [Spilling to disk](design/spilling.md)
@@ -168,6 +186,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [TLS by default](design/tls-by-default.md)
 - [Transport and event loops](design/transport.md)
 - [Small trees in one commit](design/tree-deletes.md)
+- [Enums and domains in any schema](design/types-in-schemas.md)
 - [The pace and cost of an undo](design/undo-pacing.md)
 - [What a delete records about references and its own writes](design/undo-records.md)
 - [Undoing a delete](design/undo.md)
@@ -226,6 +245,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A copy in batches failed beside an update](bugs/batched-copy-fails-beside-update.md)
 - [A batched INSERT ignored the settings of its trigger function](bugs/batched-insert-ignored-function-settings.md)
 - [Pipelined INSERTs shared one `statement_timestamp()`](bugs/batched-inserts-share-a-statement-time.md)
+- [Batched cascade steps trailed a series of schema changes](bugs/batched-steps-trail-a-series-of-schema-changes.md)
 - [Steps, rewrites, drops and locks did not count their keys](bugs/batches-did-not-count-long-keys.md)
 - [The parameters of one Bind ended a node](bugs/bind-parameters-exhausted-the-heap.md)
 - [A block with DDL acknowledged an unfinished cascade without a notice](bugs/block-acknowledges-unfinished-cascade.md)
@@ -284,6 +304,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A copied store stopped partitions that were shrinking to two replicas](bugs/copied-store-stopped-a-shrinking-partition.md)
 - [A power loss after the start on a copied directory lost the store](bugs/copied-store-was-never-synced.md)
 - [A copy beside an open delete gave 23503](bugs/copy-beside-a-delete-reports-a-violation.md)
+- [A subscriber could apply a joined transaction twice](bugs/copy-check-skipped-a-disconnected-slot.md)
 - [A copy that found no row was not checked](bugs/copy-check-skipped-without-writes.md)
 - [The incomplete line of a COPY was not reserved](bugs/copy-line-not-reserved.md)
 - [One large CopyData message with arrays ended a node](bugs/copy-message-exhausted-the-heap.md)
@@ -313,6 +334,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A decommissioned node exited without draining its clients](bugs/decommission-drops-clients.md)
 - [A decommission failed a running dump](bugs/decommission-fails-dump.md)
 - [One delete of a deep and wide tree exhausted every heap](bugs/deep-cascade-exhausted-every-heap.md)
+- [A default lost its enum when its column became text](bugs/default-lost-its-enum.md)
 - [A default selected another field of a function's row](bugs/default-selects-another-field.md)
 - [Defaults ran ahead of earlier rows](bugs/defaults-ran-ahead-of-earlier-rows.md)
 - [A valid transaction under a deferrable key stopped an import](bugs/deferrable-key-stopped-an-import.md)
@@ -429,9 +451,11 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A PL/pgSQL loop blocked its event loop](bugs/function-loop-blocked-the-event-loop.md)
 - [The analysis missed a function whose name has no letter](bugs/function-name-without-a-letter.md)
 - [The plans of functions retained old catalogs](bugs/function-plans-retained-catalogs.md)
+- [A function's row skipped the rounding, lengths and domains of its table](bugs/function-row-skipped-its-conversions.md)
 - [A function's rows had more values than its query has columns](bugs/function-rows-kept-hidden-columns.md)
 - [A function saw the referential actions of its statement's earlier rows](bugs/function-saw-the-actions-of-earlier-rows.md)
 - [A function that wrote its statement's table saw the earlier rows' referential actions](bugs/function-that-writes-its-table-saw-early-actions.md)
+- [A gateway with a wrong date moved the cluster's hybrid clock](bugs/gateway-clock-moved-the-cluster.md)
 - [A generated OID stopped the restore of a dump](bugs/generated-oid-stopped-a-restore.md)
 - [The terms of large documents blocked event loops](bugs/gin-terms-blocked-event-loops.md)
 - [A role read a table on which it never had a privilege](bugs/grant-applied-to-namesake.md)
@@ -440,7 +464,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Pipelined inserts did not keep their timeouts](bugs/grouped-inserts-changed-timeouts.md)
 - [A pipelined batch held later keys while it waited](bugs/grouped-inserts-held-later-keys.md)
 - [Pipelined INSERT ... RETURNING with a row limit leaked its reservation](bugs/grouped-returning-leaks-budget.md)
+- [`grouping()` of an enclosing query, aliased whole rows, and MSK](bugs/grouping-and-whole-rows-used-the-wrong-level.md)
 - [GROUP BY with a growing maximum did not spill](bugs/growing-aggregates-do-not-spill.md)
+- [A node that halted during a flush never exited](bugs/halting-node-never-exited.md)
 - [WHEN OTHERS caught the refusal of a SECURITY DEFINER function](bugs/handler-hid-the-definer-refusal.md)
 - [A hash collision kept doomed rows in a dump](bugs/hash-collision-hides-orphan.md)
 - [The hash join of an UPDATE or DELETE could not spill](bugs/hash-join-cannot-spill-its-target.md)
@@ -501,10 +527,12 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A large partition overflowed a new node](bugs/large-partition-overflowed-a-new-node.md)
 - [A large delete in one partition took quadratic time](bugs/large-prepare-took-quadratic-time.md)
 - [A large prepared transaction was recovered after 100 s](bugs/large-prepared-transaction-recovered-late.md)
+- [A large transaction outlasted the removal of its gateway](bugs/large-transaction-outlasted-its-gateway.md)
 - [A large tree below few children got no permit](bugs/large-tree-below-few-children-got-no-permit.md)
 - [A write with thousands of ancestors locked them out of key order](bugs/large-write-locked-out-of-key-order.md)
 - [A function's late first read of an altered table gave 40001 at every attempt](bugs/late-lock-in-function-always-failed.md)
 - [A late copy of a refused lock request left a lock](bugs/late-lock-request-left-a-lock.md)
+- [A slow commit got 40003 beside other writes](bugs/late-prepare-was-below-the-watermark.md)
 - [One late row slowed a gateway's lists for three seconds](bugs/late-row-suspended-forwarding.md)
 - [A migration's lock came after a read that needed it](bugs/late-table-lock-split-transaction.md)
 - [Unrelated DDL failed a cursor whose block ran a cascading delete](bugs/later-cascade-failed-a-cursor.md)
@@ -514,6 +542,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A lateral subquery locked rows that nobody read](bugs/lateral-subquery-locked-unread-rows.md)
 - [A lateral subquery had effects for unread rows](bugs/lateral-subquery-ran-ahead.md)
 - [Lazy pins repeated a slow query until it got 40001](bugs/lazy-pins-repeated-a-slow-query.md)
+- [`WHERE id IN (SELECT ... LIMIT n)` scanned the outer table](bugs/limited-subquery-scanned-the-outer-table.md)
 - [A lineage collision updated inserted rows](bugs/lineage-collision-updated-inserted-rows.md)
 - [`kindb.deletes` decoded a root without a key](bugs/list-of-deletes-decoded-a-root-without-a-key.md)
 - [Listing deletes exhausted the heap](bugs/listing-deletes-exhausted-the-heap.md)
@@ -594,6 +623,8 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Parameters were converted by an outdated column type](bugs/parameters-converted-by-an-outdated-type.md)
 - [A lone statement with large parameters always got 40001](bugs/parameters-were-counted-twice.md)
 - [A counter on a parent table reordered a DELETE's triggers](bugs/parent-counter-reordered-delete-triggers.md)
+- [A list showed a deleted row beside later writes](bugs/partial-barrier-ignored-cascade-steps.md)
+- [A query missed an insert that was acknowledged before it began](bugs/partial-barrier-ignored-prepared-commits.md)
 - [Partial messages of thousands of sessions exhausted the direct memory](bugs/partial-messages-exhaust-direct-memory.md)
 - [`PARTITION BY` typed a repeated parameter before `ORDER BY`](bugs/partition-by-typed-a-parameter-first.md)
 - [A dump could not read its password from a pipe](bugs/password-pipe-read-twice.md)
@@ -700,6 +731,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The log for an absent node used up the descriptors](bugs/retained-wal-exhausted-descriptors.md)
 - [A retry saw the lastval() of its abandoned attempt](bugs/retry-saw-its-abandoned-attempt.md)
 - [Returned stores never found each other](bugs/returned-stores-never-found-each-other.md)
+- [Under LATIN1, a write answered 22P05 and had committed](bugs/returning-failed-after-its-commit.md)
 - [A RETURNING list failed after its commit](bugs/returning-failed-after-the-commit.md)
 - [Putting discarded stores back destroyed partitions](bugs/returning-stores-destroyed-partitions.md)
 - [A reused key preceded the children of its former row](bugs/reused-key-preceded-the-children-of-its-row.md)
@@ -718,6 +750,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An Execute with a row limit took the advisory locks of unsent rows](bugs/row-limit-took-all-advisory-locks.md)
 - [A row was still locked after an acknowledged ROLLBACK](bugs/row-locked-after-rollback.md)
 - [The row locks of several gateways exhausted one leader](bugs/row-locks-exhausted-a-leader.md)
+- [A dump with a function that returns another schema's table could not be restored](bugs/row-type-lost-its-schema.md)
 - [A client that had seen a block's row cascaded through the key that it dropped](bugs/rows-visible-before-dropped-key.md)
 - [A running COPY passed LOCK TABLE](bugs/running-copy-passes-lock-table.md)
 - [A scalar subquery with `*`, UNION or VALUES lost its column's name](bugs/scalar-subquery-has-the-wrong-name.md)
@@ -790,6 +823,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The source rows of a partly lost rewrite were unreadable](bugs/source-rows-of-a-lost-rewrite-are-unreadable.md)
 - [Calls of a recursive STABLE function exhausted the heap](bugs/stable-function-calls-exhausted-the-heap.md)
 - [A migration that read its table through a STABLE function lost an update](bugs/stable-function-skipped-migration-lock.md)
+- [A STABLE trigger of an action's row saw the deleted parent](bugs/stable-trigger-of-an-action-saw-the-deleted-parent.md)
 - [A stack overflow in an expression halted its node, and in a CHECK all nodes](bugs/stack-overflow-halted-nodes.md)
 - [A stale index entry refused a swap](bugs/stale-entry-refused-a-swap.md)
 - [A stalled cascade retained its polls](bugs/stalled-cascade-retained-its-polls.md)
@@ -861,6 +895,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An undo omitted the references that were cleared to permit a cascade](bugs/undo-omitted-references-cleared-before-a-cascade.md)
 - [An undo overwrote a later write of NULL](bugs/undo-overwrote-a-later-null.md)
 - [An undo overwrote the NULL that a trigger had assigned](bugs/undo-overwrote-the-null-of-a-trigger.md)
+- [An undo reported success although triggers had not fired](bugs/undo-reported-success-beside-triggers.md)
 - [An undo from the archive restored the rows of another cluster](bugs/undo-restored-rows-of-another-cluster.md)
 - [An undo restored values that the deleting transaction had written](bugs/undo-restored-values-of-the-deleting-transaction.md)
 - [An undo reverted an unrelated update of the deleting transaction](bugs/undo-reverted-an-unrelated-update.md)
