@@ -652,6 +652,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A filter on a sorted, locking subquery lost its columns' types](bugs/pushed-filter-loses-column-types.md)
 - [Queue consumers without SKIP LOCKED starved](bugs/queue-consumers-starved.md)
 - [Queued messages of hundreds of sessions exhaust the heap](bugs/queued-messages-exhaust-the-heap.md)
+- [A range barrier waited for a paused leader](bugs/range-barrier-waited-for-a-paused-leader.md)
 - [Rare but valid input was reported as invalid](bugs/rare-input-was-reported-as-invalid.md)
 - [Rare forms of SQL gave another result, or an error other than 0A000](bugs/rare-sql-forms.md)
 - [After an online backfill, a block deleted the row that it had not copied](bugs/read-after-backfill-saw-missed-transaction.md)

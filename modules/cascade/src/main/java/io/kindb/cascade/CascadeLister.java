@@ -30,7 +30,11 @@ public final class CascadeLister {
     var request = new PartitionRequest.ListTombstones();
     List<Promise<PartitionResponse.Tombstones>> responses =
         IntStream.rangeClosed(1, schema.getPartitionCount())
-            .mapToObj(partitionId -> gateway.router().sendBatchedOrRefuse(partitionId, request))
+            .mapToObj(
+                partitionId ->
+                    gateway
+                        .router()
+                        .sendBatchedOrRefuse(partitionId, request, /* monitorsLeader= */ false))
             .toList();
     return Promise.all(responses).map(pages -> describeCascades(gateway, pages));
   }

@@ -38,6 +38,7 @@ public final class PartitionRouter implements StatementQueue.LeaderQueues {
   public static final int MAX_FOREGROUND_REQUEST_COUNT = 64;
 
   private static final long BATCH_TIMEOUT_MILLIS = 1_000;
+  private static final long LEADER_CHECK_INTERVAL_MILLIS = 100;
   private static final long MIN_QUEUED_MILLIS = 20;
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
@@ -182,18 +183,50 @@ public final class PartitionRouter implements StatementQueue.LeaderQueues {
   /**
    * As {@link #sendOrRefuse}, for one of many idempotent requests that the caller awaits together.
    * Those of this turn share one call for each node, and one without a response is repeated alone.
+   *
+   * @param monitorsLeader whether a late call pings the partition, to notice a new leader early
    */
   public <R extends PartitionResponse> Promise<R> sendBatchedOrRefuse(
-      int partitionId, PartitionRequest<R> request) {
+      int partitionId, PartitionRequest<R> request, boolean monitorsLeader) {
     int nodeId = findRequestBatchNodeId(partitionId);
     if (nodeId == Network.NO_NODE) {
       return sendOrRefuse(partitionId, request);
     }
-    return sendInBatch(nodeId, partitionId, request, WorkClass.FOREGROUND, BATCH_TIMEOUT_MILLIS)
-        .recover(_ -> Promise.of(Optional.empty()))
-        .then(
-            response ->
-                response.map(Promise::of).orElseGet(() -> sendOrRefuse(partitionId, request)));
+    Promise<Optional<R>> call =
+        sendInBatch(nodeId, partitionId, request, WorkClass.FOREGROUND, BATCH_TIMEOUT_MILLIS);
+    Promise<Optional<R>> answer =
+        monitorsLeader
+            ? awaitLeaderCall(nodeId, partitionId, call, Optional.empty())
+            : call.recover(_ -> Promise.of(Optional.empty()));
+    return answer.then(
+        response -> response.map(Promise::of).orElseGet(() -> sendOrRefuse(partitionId, request)));
+  }
+
+  /**
+   * Yields the result of {@code call}, which no route repeats, or {@code noAnswer} if it fails or
+   * if the partition has meanwhile got another leader than {@code nodeId}.
+   */
+  <T> Promise<T> awaitLeaderCall(int nodeId, int partitionId, Promise<T> call, T noAnswer) {
+    var result = new Promise<T>();
+    call.recover(_ -> Promise.of(noAnswer)).onValue(result::complete);
+    monitorLeader(nodeId, partitionId, result, noAnswer);
+    return result;
+  }
+
+  private <T> void monitorLeader(int nodeId, int partitionId, Promise<T> result, T noAnswer) {
+    loop.sleep(LEADER_CHECK_INTERVAL_MILLIS)
+        .onValue(
+            _ -> {
+              if (result.isDone()) {
+                return;
+              }
+              if (getLeaderNodeId(partitionId) != nodeId || isLeaderMissing(partitionId)) {
+                result.complete(noAnswer);
+              } else {
+                refreshRoute(partitionId);
+                monitorLeader(nodeId, partitionId, result, noAnswer);
+              }
+            });
   }
 
   /**

@@ -57,9 +57,11 @@ public final class SharedRangeBarriers {
     if (nodeId == Network.NO_NODE) {
       return joinBarrier(request, runner);
     }
-    return loop.getMessenger()
-        .call(RangeBarrierRequest.SERVICE, nodeId, partitionId, request, CALL_TIMEOUT_MILLIS)
-        .recover(_ -> Promise.of(Answer.FAILED))
+    Promise<Answer> call =
+        loop.getMessenger()
+            .call(RangeBarrierRequest.SERVICE, nodeId, partitionId, request, CALL_TIMEOUT_MILLIS);
+    return router
+        .awaitLeaderCall(nodeId, partitionId, call, Answer.FAILED)
         .then(
             answer -> answer.timestamp() != 0 ? Promise.of(answer) : joinBarrier(request, runner));
   }

@@ -137,7 +137,7 @@ public final class RangeBarrier {
   private Promise<Long> sendOpening(int partitionId, PartitionRequest.OpenRanges opening) {
     return gateway
         .router()
-        .sendBatchedOrRefuse(partitionId, opening)
+        .sendBatchedOrRefuse(partitionId, opening, /* monitorsLeader= */ true)
         .map(
             response ->
                 switch (response) {

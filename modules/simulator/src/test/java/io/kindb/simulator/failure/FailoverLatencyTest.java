@@ -40,7 +40,7 @@ class FailoverLatencyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
+  @ValueSource(ints = {0, 1, 2, 4, 13})
   void pause(int seed) {
     assertLongestWait(seed, () -> cluster.getMachine(victimIndex).pause(), 1_000);
   }

@@ -1,0 +1,9 @@
+# A range barrier waited for a paused leader
+
+**Symptom.** In `FailoverLatencyTest`, a list took 1.0 to 1.8 s beside a paused or isolated node, in 3 of 15 seeds, against a bound of 1 s. The test's three seeds had missed it until an unrelated commit changed their schedules.
+
+**Cause.** The delegation of a shared barrier and its batched openings are plain calls to a node. No route repeats them, so each waited for its timeout of 1 s, long after the partition had a new leader.
+
+**Fix.** After 100 ms such a call pings its partition, and is abandoned once the route names another leader or none. That is the same as an earlier timeout, so it needs no new argument. All 15 seeds then stayed below 950 ms.
+
+**Rejected.** A second barrier after a fixed delay would double the barriers on slow networks, where one takes 131 ms. The listing of cascades also uses batched calls, but does not ping, since that would be a message for each partition.
