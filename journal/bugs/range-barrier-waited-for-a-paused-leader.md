@@ -1,6 +1,6 @@
 # A range barrier waited for a paused leader
 
-**Symptom.** In `FailoverLatencyTest`, a list took 1.0 to 1.8 s beside a paused or isolated node, in 3 of 15 seeds, against a bound of 1 s. The test's three seeds had missed it until an unrelated commit changed their schedules.
+**Symptom.** In `FailoverLatencyTest`, a list took 1.0 to 1.8 s beside a paused or isolated node, in 3 of 15 seeds, against a bound of 1 s. Commit 183597c7, which has the same calls, passed all 15. I did not find which later commit exposed it.
 
 **Cause.** The delegation of a shared barrier and its batched openings are plain calls to a node. No route repeats them, so each waited for its timeout of 1 s, long after the partition had a new leader.
 

@@ -55,3 +55,7 @@ So the queue must also be moving: each of the last two periods needs enough late
 
 One real cold node with 8 million rows and 2 GB, on three busy CPUs, served 14,500 and 16,600 requests/s to 512 connections. With 10,000 connections and 70,000 offered it served 14,400 and 9,800.
 The generator's threads overloaded the whole machine in those trials, so the goal of 90% is not established.
+
+## The spread between seeds
+
+Six seeds of `DiskOverloadTest` served 82 to 108% of the saturated rate in their 18 periods. One period of commit c1198fde served 69.7%, below the bound of 70%. An unrelated change of the schedule ended that, so the cause of such dips is unknown.
