@@ -39,6 +39,7 @@ public final class PartitionRouter implements StatementQueue.LeaderQueues {
 
   private static final long BATCH_TIMEOUT_MILLIS = 1_000;
   private static final long LEADER_CHECK_INTERVAL_MILLIS = 100;
+  private static final long FAILOVER_MILLIS = 2_000;
   private static final long MIN_QUEUED_MILLIS = 20;
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
@@ -152,6 +153,13 @@ public final class PartitionRouter implements StatementQueue.LeaderQueues {
     PartitionRoute route = getRoute(partitionId);
     int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
     return nodeId == Network.NO_NODE || getActivity(nodeId).silent ? Network.NO_NODE : nodeId;
+  }
+
+  /** Returns whether a node has just stopped answering, so that other loops' routes may name it. */
+  boolean isFailoverRecent() {
+    long startMillis = loop.getMonotonicMillis() - FAILOVER_MILLIS;
+    return activityByNodeId.values().stream()
+        .anyMatch(activity -> activity.silent && activity.lastResponseMillis > startMillis);
   }
 
   /** Completes when a leader of the partition has answered a ping, or fails after the timeout. */

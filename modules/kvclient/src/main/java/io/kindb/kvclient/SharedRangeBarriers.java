@@ -54,7 +54,7 @@ public final class SharedRangeBarriers {
     int partitionId =
         request.scans().isEmpty() ? 0 : Keys.getPartitionId(request.scans().getFirst().startKey());
     int nodeId = partitionId == 0 ? Network.NO_NODE : router.findBatchNodeId(partitionId);
-    if (nodeId == Network.NO_NODE) {
+    if (nodeId == Network.NO_NODE || router.isFailoverRecent()) {
       return joinBarrier(request, runner);
     }
     Promise<Answer> call =
